@@ -15,6 +15,8 @@ import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.wire.WireBody;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantRow;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.NoticeIssued;
@@ -60,9 +62,17 @@ final class EscrowRecorder {
         messages = new EscrowMessages(streams);
         locks = new LockScheduler(
                 resources,
-                (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)));
+                (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)),
+                this::recordReport);
         restorePledges(liveRounds);
         liveRounds.forEach(resources.getMemory()::updateCharge);
+    }
+
+    void restoreGrant(GrantRow row) {
+        ResourceActor resource = Objects.requireNonNull(resources.find(row.getResourceId()));
+        resource.restoreGrant(
+                Objects.requireNonNull(rounds.find(row.getRoundId())).getPledges(), row);
+        locks.scheduleTimer(resource);
     }
 
     /** Logs the state of each live actor. */
@@ -121,18 +131,27 @@ final class EscrowRecorder {
             participations.recordEvent(round, event);
         }
         messages.sendDeclines(round, delayedDeclines);
+        for (GrantChange change : decision.grantChanges()) {
+            recordGrantEvent(change.resource(), round.getPledges(), change.event());
+            resources.updateIndexes(change.resource());
+            locks.requestPass(change.resource(), log.getTimeMillis());
+            if (change.event().hasGrantRequested()) {
+                locks.addRequestAllowance();
+            }
+        }
         recordChanges(round, decision.pledgeChanges());
         for (ParticipationEvent event : decision.participationEvents()) {
             messages.sendMessages(round, event, log.getTimeMillis());
         }
     }
 
-    /** Records the changes of the lock passes that are due, and sends the votes that were not sent yet. */
+    /** Records the changes of the passes that are due, and sends the votes and reports that were not sent yet. */
     void recordLockChanges() {
         locks.runDuePasses(
                 new BlockContext(log.getTimeMillis(), log.getRules()),
                 round -> messages.selectCommonRules(round, log.getRules()).has(Feature.VOTE_RETRIES));
         messages.sendVotes();
+        messages.sendGrantReports();
     }
 
     long getNextLockPassMillis() {
@@ -220,6 +239,23 @@ final class EscrowRecorder {
             case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
             default -> {}
         }
+    }
+
+    private void recordReport(Grant grant, GrantReport report) {
+        String roundId = grant.round.getId();
+        recordGrantEvent(
+                grant.resource,
+                grant.round,
+                EscrowEvent.newBuilder()
+                        .setRoundId(roundId)
+                        .setGrantReported(report)
+                        .build());
+        messages.addGrantReport(Objects.requireNonNull(rounds.find(roundId)), grant.resource.getId(), report);
+    }
+
+    private void recordGrantEvent(ResourceActor resource, RoundPledges round, EscrowEvent event) {
+        appendEvent(resource, fields -> fields.writeFields(event));
+        resource.applyGrantEvent(round, event);
     }
 
     private long appendEvent(ResourceActor resource, WireBody event) {

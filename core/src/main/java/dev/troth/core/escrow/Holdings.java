@@ -19,14 +19,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** What rounds have of one resource, by window and by round. Apart from commitments, it derives from the live pledges. */
+/** What rounds have of one resource, by window and by round. Apart from commitments and grants, it derives from the live pledges. */
 final class Holdings {
     private final WindowMap<Reservation> reservations;
     private final List<Reservation> changedCommitments = new ArrayList<>();
     private final SharedClaims claims;
     private int sharedPledgeCount;
+    private Grants grants = Grants.NONE;
     private final PruningState pruning;
     private ResourceLimits limits;
     private Capacity capacity;
@@ -59,6 +61,9 @@ final class Holdings {
         for (WindowClaims claimed : claims.getWindows()) {
             result.add(claimed.getWindow(), 0, claimed.precommittedKw, claimed.lockedKw);
         }
+        for (Grant grant : grants.listByPriority()) {
+            result.add(grant.getWindow(), 0, 0, withDeclined ? grant.getGrantedKw() : grant.getUndeclinedKw());
+        }
         return result;
     }
 
@@ -80,7 +85,7 @@ final class Holdings {
         long committedKw = pledge.getConsumedKw();
         if (pledge.isShared()) {
             if (committedKw != 0) {
-                addCommitment(reservations.getOrCreate(pledge.getWindow()), pledge, committedKw);
+                addCommitment(reservations.getOrCreate(pledge.getWindow()), pledge.getRound(), committedKw);
             }
             int liveCount = (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
             sharedPledgeCount += liveCount;
@@ -89,7 +94,7 @@ final class Holdings {
         } else {
             Reservation reservation = reservations.getOrCreate(pledge.getWindow());
             if (committedKw != 0) {
-                addCommitment(reservation, pledge, committedKw);
+                addCommitment(reservation, pledge.getRound(), committedKw);
             }
             updateFirmHold(reservation, pledge, after.live(), heldKw);
             capacity.add(pledge.getWindow(), committedKw + heldKw, 0, 0);
@@ -99,6 +104,33 @@ final class Holdings {
             releaseCacheIfIdle();
         }
         return true;
+    }
+
+    Grant getOrCreateGrant(ResourceActor resource, RoundPledges round) {
+        if (grants.equals(Grants.NONE)) {
+            grants = new Grants();
+        }
+        return grants.getOrCreate(resource, round);
+    }
+
+    /** Applies {@code change} to {@code grant}, and accounts for it. */
+    void updateGrant(Grant grant, Consumer<Grant> change) {
+        long previousKw = grant.getGrantedKw();
+        grants.updateGrant(grant, change);
+        capacity.add(grant.getWindow(), 0, 0, grant.getGrantedKw() - previousKw);
+        if (grant.hasEnded()) {
+            pruning.endLivePledge(grant.getWindow());
+            releaseCacheIfIdle();
+        }
+    }
+
+    /** Turns {@code kw} that a grant has just freed into a declined commitment. */
+    void addDeclinedCommitment(RoundPledges round, long kw) {
+        if (kw > 0) {
+            addCommitment(reservations.getOrCreate(round.getWindow()), round, kw);
+            capacity.add(round.getWindow(), kw, 0, 0);
+            declineCommitment(round.getWindow(), kw);
+        }
     }
 
     /** A declined commitment stays consumed for other rounds; it only stops preventing a lower capacity. */
@@ -153,6 +185,17 @@ final class Holdings {
         changedCommitments.clear();
     }
 
+    void captureGrants(List<RowSource> sources) {
+        if (!grants.equals(Grants.NONE)) {
+            grants.captureChanges(sources);
+            grants = grants.isEmpty() ? Grants.NONE : grants;
+        }
+    }
+
+    Grants getGrants() {
+        return grants;
+    }
+
     PruningState getPruning() {
         return pruning;
     }
@@ -176,10 +219,11 @@ final class Holdings {
         return reservations.size() + (hasClaims() ? claims.getWindows().size() : 0);
     }
 
-    /** Returns whether a live pledge, or a commitment that is not pruned, overlaps {@code span}. */
+    /** Returns whether a live pledge, a grant, or a commitment that is not pruned, overlaps {@code span}. */
     boolean overlaps(Window span) {
         return reservations.streamOverlapping(span).findAny().isPresent()
-                || claims.streamOverlapping(span).findAny().isPresent();
+                || claims.streamOverlapping(span).findAny().isPresent()
+                || grants.streamOverlapping(span).findAny().isPresent();
     }
 
     /** Prefetches the objects that every change reads, and through which {@link #prefetchWindow} reaches the arrays. */
@@ -237,8 +281,8 @@ final class Holdings {
         }
     }
 
-    private void addCommitment(Reservation reservation, OwnPledge pledge, long kw) {
-        reservation.addCommitment(pledge.getRound().getId(), kw);
+    private void addCommitment(Reservation reservation, RoundPledges round, long kw) {
+        reservation.addCommitment(round.getId(), kw);
         pruning.addCommitment(reservation.window);
         markChanged(reservation);
     }

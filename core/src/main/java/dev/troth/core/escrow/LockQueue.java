@@ -32,6 +32,9 @@ final class LockQueue {
         final NavigableSet<OwnPledge> waitersByKw = new TreeSet<>(BY_KW);
         final NavigableSet<OwnPledge> subscribersByKw = new TreeSet<>(BY_KW);
 
+        /** The sum over {@link #waiters}. */
+        long waitingKw;
+
         private Requests(Window window) {
             this.window = window;
         }
@@ -47,11 +50,11 @@ final class LockQueue {
     private final NavigableSet<OwnPledge> waitersByExpiry = new TreeSet<>(BY_EXPIRY);
 
     void add(OwnPledge pledge) {
-        updateSets(pledge, Set::add);
+        updateSets(pledge, Set::add, pledge.getKw());
     }
 
     void remove(OwnPledge pledge) {
-        updateSets(pledge, Set::remove);
+        updateSets(pledge, Set::remove, -pledge.getKw());
     }
 
     boolean hasRequests() {
@@ -77,7 +80,7 @@ final class LockQueue {
         return waitersByExpiry.first();
     }
 
-    private void updateSets(OwnPledge pledge, BiConsumer<Set<OwnPledge>, OwnPledge> update) {
+    private void updateSets(OwnPledge pledge, BiConsumer<Set<OwnPledge>, OwnPledge> update, long addedKw) {
         if (pledge.getLockState() == LOCK_STATE_LOCKED) {
             update.accept(recallable, pledge);
         } else if (pledge.isPrecommitted()) {
@@ -86,6 +89,7 @@ final class LockQueue {
             Requests requests = requestsByWindow.computeIfAbsent(pledge.getWindow(), Requests::new);
             if (pledge.getLockState() == LOCK_STATE_QUEUED) {
                 update.accept(requests.waiters, pledge);
+                requests.waitingKw += addedKw;
                 update.accept(requests.waitersByKw, pledge);
                 update.accept(waitersByExpiry, pledge);
             } else {

@@ -3,13 +3,14 @@ package dev.troth.core.escrow;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
+import dev.troth.proto.GrantReport;
 import dev.troth.proto.LockChanged;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * Runs the lock passes that changes and expiring requests make due, oldest first, within a bound on each block's work.
+ * Runs the lock and grant passes that changes and expiring requests make due, oldest first, within a bound on each block's work.
  * One outcome can decide 100,000 requests, and without the bound it would stall every other pledge.
  */
 final class LockScheduler {
@@ -26,29 +27,34 @@ final class LockScheduler {
     private static final long TAKER_VISITS_PER_WORK = 50;
 
     /**
-     * A block starts no further pass once its TAKEN votes have this size. A batch above 120 MiB would block its stream,
+     * A block starts no further pass once its TAKEN votes and grant reports have this size. A batch above 120 MiB would block its stream,
      * and the same batch may have the largest outcome, of about 100 MB.
      */
-    private static final long MAX_TAKEN_BYTES = 4 << 20;
-    /** Bounds the votes by which the last pass exceeds {@link #MAX_TAKEN_BYTES}. */
+    private static final long MAX_ANSWER_BYTES = 4 << 20;
+    /** Bounds the votes by which the last pass exceeds {@link #MAX_ANSWER_BYTES}. */
     private static final long MAX_CHANGES_PER_PASS = 20_000;
 
     private final Resources resources;
     private final BiConsumer<OwnPledge, LockChanged> recorder;
+    private final BiConsumer<Grant, GrantReport> reportRecorder;
     private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
     private long remainingWork = BASE_WORK;
     private int holderListCount;
-    private long takenBytes;
+    private long answerBytes;
 
     /** @param recorder logs and applies a change, and then calls {@link #requestPass} */
-    LockScheduler(Resources resources, BiConsumer<OwnPledge, LockChanged> recorder) {
+    LockScheduler(
+            Resources resources,
+            BiConsumer<OwnPledge, LockChanged> recorder,
+            BiConsumer<Grant, GrantReport> reportRecorder) {
         this.resources = resources;
         this.recorder = recorder;
+        this.reportRecorder = reportRecorder;
     }
 
     /** Call it after each event of {@code resource}. */
     void requestPass(ResourceActor resource, long nowMillis) {
-        if (resource.hasLockRequests()) {
+        if (hasRequests(resource)) {
             resource.lockPassMillis = Math.min(resource.lockPassMillis, nowMillis);
         } else {
             resource.lockPassMillis = TimerQueue.NEVER;
@@ -59,12 +65,10 @@ final class LockScheduler {
     void scheduleTimer(ResourceActor resource) {
         timers.schedule(
                 resource,
-                resource.hasLockRequests()
+                hasRequests(resource)
                         ? Math.max(
                                 resource.earliestLockPassMillis,
-                                Math.min(
-                                        resource.lockPassMillis,
-                                        resource.getLockQueue().getDueMillis()))
+                                Math.min(resource.lockPassMillis, getNextTimeoutMillis(resource)))
                         : TimerQueue.NEVER);
     }
 
@@ -80,21 +84,31 @@ final class LockScheduler {
         boolean boundsVotes = block.rules().has(Feature.BOUNDED_VOTE_BYTES);
         ResourceActor resource;
         while (remainingWork > 0
-                && !(boundsVotes && takenBytes >= MAX_TAKEN_BYTES)
+                && !(boundsVotes && answerBytes >= MAX_ANSWER_BYTES)
                 && (resource = timers.pollDue(nowMillis)) != null) {
-            LockPass pass = new LockPass(
-                    resource,
-                    block.rules(),
-                    canRetry,
-                    boundsVotes ? Math.min(remainingWork, MAX_CHANGES_PER_PASS) : remainingWork,
-                    countsTakerVisits ? remainingWork * TAKER_VISITS_PER_WORK : Long.MAX_VALUE,
-                    this::recordChange);
-            boolean complete = pass.run(nowMillis);
-            remainingWork -= pass.getChangeCount() + pass.getVisitCount();
-            remainingWork -= countsTakerVisits ? pass.getTakerVisitCount() / TAKER_VISITS_PER_WORK : 0;
-            resource.earliestLockPassMillis =
-                    pass.getVisitCount() > BASE_WORK ? nowMillis + pass.getVisitCount() / VISITS_PER_MILLI : 0;
-            resource.lockPassMillis = complete || !resource.hasLockRequests() ? TimerQueue.NEVER : nowMillis;
+            boolean complete = true;
+            long visitCount = 0;
+            if (resource.hasLockRequests()) {
+                LockPass pass = new LockPass(
+                        resource,
+                        block.rules(),
+                        canRetry,
+                        boundsVotes ? Math.min(remainingWork, MAX_CHANGES_PER_PASS) : remainingWork,
+                        countsTakerVisits ? remainingWork * TAKER_VISITS_PER_WORK : Long.MAX_VALUE,
+                        this::recordChange);
+                complete = pass.run(nowMillis);
+                remainingWork -= pass.getChangeCount() + pass.getVisitCount();
+                remainingWork -= countsTakerVisits ? pass.getTakerVisitCount() / TAKER_VISITS_PER_WORK : 0;
+                visitCount += pass.getVisitCount();
+            }
+            if (complete && resource.hasGrants()) {
+                GrantPass pass = new GrantPass(resource, nowMillis);
+                complete = pass.run(MAX_CHANGES_PER_PASS, this::recordReport);
+                remainingWork -= pass.getReportCount() + pass.getVisitCount();
+                visitCount += pass.getVisitCount();
+            }
+            resource.earliestLockPassMillis = visitCount > BASE_WORK ? nowMillis + visitCount / VISITS_PER_MILLI : 0;
+            resource.lockPassMillis = complete || !hasRequests(resource) ? TimerQueue.NEVER : nowMillis;
             resources.markChanged(resource);
             scheduleTimer(resource);
         }
@@ -107,7 +121,28 @@ final class LockScheduler {
     void endBlock() {
         remainingWork = BASE_WORK;
         holderListCount = 0;
-        takenBytes = 0;
+        answerBytes = 0;
+    }
+
+    private static boolean hasRequests(ResourceActor resource) {
+        return resource.hasLockRequests() || resource.hasGrants();
+    }
+
+    private static long getNextTimeoutMillis(ResourceActor resource) {
+        return Math.min(
+                resource.getLockQueue().getDueMillis(),
+                resource.getHoldings().getGrants().getNextTimeoutMillis());
+    }
+
+    private void recordReport(Grant grant, GrantReport report) {
+        GrantReport limited = report;
+        if (report.getTakenByCount() > 1) {
+            List<String> roundIds = Holders.limitList(report.getTakenByList(), holderListCount++);
+            limited = report.toBuilder().clearTakenBy().addAllTakenBy(roundIds).build();
+        }
+        answerBytes +=
+                (long) limited.getSerializedSize() + grant.resource.getId().length();
+        reportRecorder.accept(grant, limited);
     }
 
     private void recordChange(OwnPledge pledge, LockChanged change) {
@@ -116,7 +151,7 @@ final class LockScheduler {
             List<String> roundIds = Holders.limitList(change.getTakenByList(), holderListCount++);
             limited = change.toBuilder().clearTakenBy().addAllTakenBy(roundIds).build();
         }
-        takenBytes += limited.getTakenByCount() == 0 ? 0 : limited.getSerializedSize();
+        answerBytes += limited.getTakenByCount() == 0 ? 0 : limited.getSerializedSize();
         recorder.accept(pledge, limited);
     }
 }

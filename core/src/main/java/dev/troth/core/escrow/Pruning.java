@@ -99,7 +99,7 @@ final class Pruning {
         return discardable;
     }
 
-    /** Adds the span of each window that overlaps {@code past} and has a live pledge. Returns the number of visits. */
+    /** Adds the span of each window that overlaps {@code past} and has a live pledge or a grant. Returns the number of visits. */
     private static int collectLiveSpans(
             Holdings holdings, Window past, UnaryOperator<Window> toSpan, WindowUnion spans) {
         List<Reservation> reservations =
@@ -108,7 +108,8 @@ final class Pruning {
                 holdings.getClaims().getWindows().streamOverlapping(past).toList();
         reservations.stream().filter(Reservation::hasPledges).forEach(held -> spans.add(toSpan.apply(held.window)));
         claims.forEach(claimed -> spans.add(toSpan.apply(claimed.getWindow())));
-        return reservations.size() + claims.size();
+        holdings.getGrants().streamOverlapping(past).forEach(grant -> spans.add(toSpan.apply(grant.getWindow())));
+        return reservations.size() + claims.size() + holdings.getGrants().size();
     }
 
     private static long roundDownToInterval(long millis) {

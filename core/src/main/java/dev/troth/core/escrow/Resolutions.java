@@ -9,6 +9,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
@@ -57,7 +58,7 @@ final class Resolutions {
                 detail = requireValid(dispositions.getDetails(detailCount++));
             }
             long committedKw = disposition == DISPOSITION_COMMITTED
-                    ? checkCommitment(pledge, detail == null ? 0 : detail.getCommittedKw(), finalized)
+                    ? checkCommitment(round, pledge, detail == null ? 0 : detail.getCommittedKw(), finalized)
                     : 0;
             resolutions.add(new PledgeEvent.Resolved(disposition, committedKw, detail));
         }
@@ -69,7 +70,7 @@ final class Resolutions {
     }
 
     /** Returns the kW to commit. A {@code calledKw} of 0 means the whole pledge. */
-    private static long checkCommitment(OwnPledge pledge, long calledKw, boolean finalized)
+    private static long checkCommitment(Participation round, OwnPledge pledge, long calledKw, boolean finalized)
             throws InvalidMessageException {
         long committedKw = calledKw == 0 ? pledge.getKw() : calledKw;
         String problem;
@@ -77,7 +78,10 @@ final class Resolutions {
             problem = "by an aborted round";
         } else if (pledge.isWithdrawn()) {
             problem = "after its withdrawal";
-        } else if (pledge.isShared() && !pledge.isLocked() && !pledge.isConsumedByDecline()) {
+        } else if (pledge.isShared()
+                && !round.getRules().has(Feature.GRANT_CLOSING)
+                && !pledge.isLocked()
+                && !pledge.isConsumedByDecline()) {
             problem = "without a lock";
         } else if (committedKw != pledge.getKw()
                 && (committedKw < getMinimumKw(pledge) || committedKw > pledge.getKw())) {

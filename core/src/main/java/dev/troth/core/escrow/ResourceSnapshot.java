@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of a resource's amounts by window. The fold only copies them; the intervals, each of which applies the admission
@@ -56,6 +57,7 @@ final class ResourceSnapshot implements ResourceView {
     private final List<PeriodEnergy> prunedEnergy;
     private final List<Reserved> reservations;
     private final List<Claimed> claims;
+    private final Map<Window, Long> grantedKwByWindow = new TreeMap<>(Windows.BY_END);
     private final List<EscrowHolder> holders;
     private final long nowMillis;
     private final int entryCount;
@@ -71,7 +73,15 @@ final class ResourceSnapshot implements ResourceView {
         claims = holdings.getClaims().getWindows().stream()
                 .map(ResourceSnapshot::copyClaims)
                 .toList();
-        entryCount = holdings.getWindowCount() + holdings.getSharedPledgeCount() + limits.countEntries();
+        for (Grant grant : holdings.getGrants().listByPriority()) {
+            if (grant.getGrantedKw() > 0) {
+                grantedKwByWindow.merge(grant.getWindow(), grant.getGrantedKw(), Long::sum);
+            }
+        }
+        entryCount = holdings.getWindowCount()
+                + grantedKwByWindow.size()
+                + holdings.getSharedPledgeCount()
+                + limits.countEntries();
         holders = listHolders(holdings, nowMillis);
         this.nowMillis = nowMillis;
     }
@@ -86,6 +96,7 @@ final class ResourceSnapshot implements ResourceView {
         Capacity capacity = new Capacity(limits, prunedEnergy);
         reservations.forEach(reserved -> capacity.add(reserved.window, reserved.committedKw + reserved.firmKw, 0, 0));
         claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
+        grantedKwByWindow.forEach((window, kw) -> capacity.add(window, 0, 0, kw));
         return summary.toBuilder()
                 .addAllEscrow(listIntervals(capacity))
                 .addAllHolders(markExcess(capacity))
@@ -185,6 +196,7 @@ final class ResourceSnapshot implements ResourceView {
         for (Claimed claimed : claims) {
             addAtBounds(increments, claimed.window, new Amounts(0, 0, 0, claimed.lockedKw));
         }
+        grantedKwByWindow.forEach((window, kw) -> addAtBounds(increments, window, new Amounts(0, 0, 0, kw)));
         return increments;
     }
 
@@ -196,23 +208,52 @@ final class ResourceSnapshot implements ResourceView {
     private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
         // Stream.concat buffers a whole inner stream of a flatMap, so each operand needs its own limit.
         Stream<EscrowHolder> live = Stream.concat(
-                        holdings.getReservations().stream()
-                                .filter(Reservation::hasPledges)
-                                .flatMap(Reservation::streamPledges)
-                                .limit(MAX_ENTRY_COUNT),
-                        holdings.getClaims().getWindows().stream()
-                                .flatMap(claimed -> claimed.listLargestFirst().stream())
-                                .flatMap(SharedClaim::streamPledges)
-                                .limit(MAX_ENTRY_COUNT))
-                .map(ResourceSnapshot::describeHolder);
+                holdings.getReservations().stream()
+                        .filter(Reservation::hasPledges)
+                        .flatMap(Reservation::streamPledges)
+                        .map(pledge -> describeHolder(pledge, /* isLocked= */ false))
+                        .limit(MAX_ENTRY_COUNT),
+                holdings.getClaims().getWindows().stream()
+                        .flatMap(claimed -> claimed.listLargestFirst().stream())
+                        .flatMap(claim ->
+                                describeClaim(claim, holdings.getGrants().find(claim.round)).stream())
+                        .limit(MAX_ENTRY_COUNT));
+        Stream<EscrowHolder> withoutPledges = holdings.getGrants().listByPriority().stream()
+                .filter(grant ->
+                        grant.getGrantedKw() > 0 && holdings.getClaims().find(grant.round) == null)
+                .map(ResourceSnapshot::describeGrant);
         Stream<EscrowHolder> committed = holdings.getReservations()
                 .streamEndingAfter(nowMillis)
                 .filter(reservation -> reservation.committedKw > 0)
                 .flatMap(reservation -> describeCommitments(reservation).stream());
-        return Stream.concat(live, committed).limit(MAX_ENTRY_COUNT).toList();
+        return Stream.concat(Stream.concat(live, withoutPledges), committed)
+                .limit(MAX_ENTRY_COUNT)
+                .toList();
     }
 
-    private static EscrowHolder describeHolder(OwnPledge pledge) {
+    /** The home chooses among the pledges of a partial grant. The view shows the earliest that fit as locked. */
+    private static List<EscrowHolder> describeClaim(SharedClaim claim, @Nullable Grant grant) {
+        List<EscrowHolder> holders = new ArrayList<>();
+        long remainingKw = grant == null ? 0 : grant.getGrantedKw();
+        for (OwnPledge pledge : claim.streamPledges().limit(MAX_ENTRY_COUNT).toList()) {
+            boolean isGranted = !pledge.isPending() && pledge.getHeldKw() <= remainingKw;
+            remainingKw -= isGranted ? pledge.getHeldKw() : 0;
+            holders.add(describeHolder(pledge, isGranted || pledge.isLocked()));
+        }
+        return holders;
+    }
+
+    private static EscrowHolder describeGrant(Grant grant) {
+        return EscrowHolder.newBuilder()
+                .setRoundId(grant.round.getId())
+                .setKw(grant.getGrantedKw())
+                .setWindow(grant.getWindow())
+                .setEscrow(Escrow.ESCROW_SHARED)
+                .setLocked(true)
+                .build();
+    }
+
+    private static EscrowHolder describeHolder(OwnPledge pledge, boolean isLocked) {
 
         return EscrowHolder.newBuilder()
                 .setRoundId(pledge.getRound().getId())
@@ -220,7 +261,7 @@ final class ResourceSnapshot implements ResourceView {
                 .setKw(pledge.getHeldKw())
                 .setWindow(pledge.getWindow())
                 .setEscrow(pledge.getEscrow())
-                .setLocked(pledge.isLocked())
+                .setLocked(isLocked)
                 .setPending(pledge.isPending())
                 .build();
     }

@@ -7,6 +7,7 @@ import dev.troth.core.store.StateReader;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.Window;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -36,6 +37,9 @@ final class RoundPledges extends PledgePages {
     private int unfinishedCount;
 
     private long byteCount;
+
+    /** Null while there is none. Each is part of its resource's state. */
+    private @Nullable List<Grant> grants;
 
     // Maintained by EscrowMemory.
     long chargedBytes;
@@ -153,6 +157,27 @@ final class RoundPledges extends PledgePages {
         return low;
     }
 
+    void addGrant(Grant grant) {
+        if (grants == null) {
+            grants = new ArrayList<>(1);
+        }
+        grants.add(grant);
+    }
+
+    /** Returns the round's grants by resource number. */
+    List<Grant> listGrants() {
+        return grants == null
+                ? List.of()
+                : grants.stream()
+                        .sorted(Comparator.comparingInt(grant -> grant.resource.getNumber()))
+                        .toList();
+    }
+
+    /** The outcome ends all grants at once. */
+    void clearGrants() {
+        grants = null;
+    }
+
     String getResourceId(int resourceNumber) {
         return resourceIds.apply(resourceNumber);
     }
@@ -165,7 +190,7 @@ final class RoundPledges extends PledgePages {
         return deadlineMillis;
     }
 
-    /** Returns whether a Prepare or a Confirm has shown that the home's deadline has passed. */
+    /** Returns whether a request has shown that the home's deadline has passed. */
     boolean isClosing() {
         return closing;
     }

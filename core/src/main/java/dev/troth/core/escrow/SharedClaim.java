@@ -26,6 +26,8 @@ final class SharedClaim extends PledgeList {
     private long fittingKw;
     private long fittedInKw = UNKNOWN;
 
+    private long smallestKw = Long.MAX_VALUE;
+
     SharedClaim(RoundPledges round, WindowClaims siblings, PledgeLinks links) {
         super(links);
         this.round = round;
@@ -39,12 +41,25 @@ final class SharedClaim extends PledgeList {
         } else if (heldKw != 0) {
             fittedInKw = UNKNOWN;
         }
+        if (liveCount > 0) {
+            smallestKw = Math.min(smallestKw, pledge.getKw());
+        } else if (liveCount < 0 && pledge.getKw() == smallestKw) {
+            smallestKw = UNKNOWN;
+        }
         sharedKw += heldKw;
         lockedKw += addedLockedKw;
         pledgeCount += liveCount;
         if (liveCount != 0) {
             setMembership(pledge, liveCount > 0);
         }
+    }
+
+    /** Returns the kW of the smallest pledge. */
+    long getSmallestKw() {
+        if (smallestKw == UNKNOWN) {
+            smallestKw = streamPledges().mapToLong(OwnPledge::getKw).min().orElseThrow();
+        }
+        return smallestKw;
     }
 
     boolean isPartlyLocked() {

@@ -6,6 +6,6 @@ enum UsageLevel {
     RESERVED,
     /** Also the locks that their homes will commit. */
     PRECOMMITTED,
-    /** Also all other locks. */
+    /** Also all other locks, and the grants. */
     LOCKED
 }

@@ -37,6 +37,7 @@ public enum Table {
     LIVE_ROUND(0x0B),
     RETIRED_ROUND(0x0C),
     ACCEPTED_PLEDGE_CHUNK(0x0D),
+    GRANT(0x0E),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

@@ -1,0 +1,73 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.actor.Holders;
+import dev.troth.proto.Window;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Names the rounds that have the capacity which a claim lacks. It serves one {@link GrantPass}, and indexes on demand. */
+final class GrantRivals {
+    private record WindowRounds(Window window, Set<RoundPledges> rounds) implements WindowMap.Value {
+        @Override
+        public Window getWindow() {
+            return window;
+        }
+    }
+
+    private final ResourceActor resource;
+    private @Nullable WindowMap<WindowRounds> intending;
+    private @Nullable WindowMap<WindowRounds> holding;
+
+    GrantRivals(ResourceActor resource) {
+        this.resource = resource;
+    }
+
+    /** A claim that {@code isWaiting} still expects what other rounds hold without an intent. */
+    List<String> listTakerIds(RoundPledges round, boolean isWaiting) {
+        Holdings holdings = resource.getHoldings();
+        Window span = holdings.getCapacity().getConflictSpan(round.getWindow());
+        return holdings.listHolderIds(
+                span,
+                (isWaiting ? getIntending() : getHolding())
+                        .streamOverlapping(span)
+                        .flatMap(entry -> entry.rounds.stream())
+                        .filter(rival -> !rival.equals(round)));
+    }
+
+    private WindowMap<WindowRounds> getIntending() {
+        if (intending == null) {
+            intending = indexRounds(
+                    resource.getLockQueue().precommitted.stream(),
+                    grant -> grant.getRequest().getIntendedKw() > 0);
+        }
+        return intending;
+    }
+
+    private WindowMap<WindowRounds> getHolding() {
+        if (holding == null) {
+            LockQueue queue = resource.getLockQueue();
+            holding = indexRounds(
+                    Stream.concat(queue.precommitted.stream(), queue.recallable.stream()),
+                    grant -> grant.getGrantedKw() > 0);
+        }
+        return holding;
+    }
+
+    private WindowMap<WindowRounds> indexRounds(Stream<OwnPledge> locks, Predicate<Grant> filter) {
+        WindowMap<WindowRounds> index = new WindowMap<>(window -> new WindowRounds(window, new LinkedHashSet<>()));
+        Stream<Grant> grants = resource.getHoldings().getGrants().listByPriority().stream();
+        Stream.concat(locks.map(OwnPledge::getRound), grants.filter(filter).map(grant -> grant.round))
+                .forEach(round -> {
+                    Set<RoundPledges> rounds = index.getOrCreate(round.getWindow()).rounds;
+                    // One more than are named, because a claim omits its own round.
+                    if (rounds.size() <= Holders.MAX_NAMED_ROUNDS) {
+                        rounds.add(round);
+                    }
+                });
+        return index;
+    }
+}
