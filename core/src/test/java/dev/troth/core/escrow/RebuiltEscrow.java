@@ -16,6 +16,7 @@ import dev.troth.ledger.Protobufs;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EnergyDayRow;
 import dev.troth.proto.Event;
+import dev.troth.proto.GrantRow;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.ParticipationStateLogged;
@@ -205,6 +206,10 @@ public final class RebuiltEscrow {
         Table.COMMITMENT.scanRows(
                 store,
                 CommitmentRow.parser(),
+                row -> rowsByResource.get(row.getResourceId()).add(row));
+        Table.GRANT.scanRows(
+                store,
+                GrantRow.parser(),
                 row -> rowsByResource.get(row.getResourceId()).add(row));
         return rowsByResource;
     }

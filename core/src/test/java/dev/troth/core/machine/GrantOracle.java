@@ -1,0 +1,193 @@
+package dev.troth.core.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.machine.EscrowOracle.Load;
+import dev.troth.core.machine.EscrowOracle.PledgeModel;
+import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantRequest;
+import dev.troth.proto.GrantRequested;
+import dev.troth.proto.RoundTerms;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** The part of an {@link EscrowOracle} that checks the grants: their safety at each event, and every report after each block. */
+final class GrantOracle {
+    private static final class GrantModel {
+        String roundId;
+        RoundTerms terms;
+        GrantRequest request;
+        GrantReport report;
+        long untilMillis;
+        long requestedKw;
+        long grantedKw;
+        long declinedKw;
+        long shareKw;
+
+        // Of the outcome.
+        long consumedKw;
+        long committedKw;
+        long committedDeclinedKw;
+    }
+
+    private final EscrowOracle resource;
+    private final Map<String, RoundTerms> termsByRound;
+    private final Map<String, GrantModel> liveByRound = new HashMap<>();
+    private final Map<String, GrantModel> endedByRound = new HashMap<>();
+
+    GrantOracle(EscrowOracle resource, Map<String, RoundTerms> termsByRound) {
+        this.resource = resource;
+        this.termsByRound = termsByRound;
+    }
+
+    /** Takes an event of a grant. */
+    boolean isJustified(EscrowEvent event) {
+        GrantModel grant = liveByRound.getOrDefault(event.getRoundId(), new GrantModel());
+        if (event.hasGrantRequested()) {
+            long freedKw =
+                    grant.grantedKw - event.getGrantRequested().getRequest().getKeepKw();
+            return freedKw >= 0 && event.getGrantRequested().getConsumedKw() == Math.min(freedKw, grant.declinedKw);
+        }
+        if (grant.request == null || event.hasGrantEnded()) {
+            return grant.request != null;
+        }
+        long grantedKw = event.getGrantReported().getGrantedKw();
+        return grantedKw == grant.grantedKw
+                || (grantedKw > grant.grantedKw
+                        && grantedKw <= grant.requestedKw
+                        && grantedKw <= getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw));
+    }
+
+    void applyEvent(EscrowEvent event) {
+        GrantModel grant = liveByRound.computeIfAbsent(event.getRoundId(), _ -> new GrantModel());
+        if (event.hasGrantRequested()) {
+            GrantRequested requested = event.getGrantRequested();
+            grant.roundId = event.getRoundId();
+            grant.terms = termsByRound.get(grant.roundId);
+            grant.request = requested.getRequest();
+            grant.untilMillis = requested.getUntilMillis();
+            grant.requestedKw = grant.request.getRequestedKw();
+            grant.grantedKw = grant.request.getKeepKw();
+            grant.declinedKw -= requested.getConsumedKw();
+        } else if (event.hasGrantReported()) {
+            grant.report = event.getGrantReported().toBuilder().clearTakenBy().build();
+            grant.grantedKw = grant.report.getGrantedKw();
+        } else {
+            grant.consumedKw = event.getGrantEnded().getConsumedKw();
+            endedByRound.put(grant.roundId, liveByRound.remove(grant.roundId));
+        }
+    }
+
+    void addDecline(String roundId, long kw) {
+        GrantModel grant = liveByRound.get(roundId);
+        if (grant != null) {
+            grant.declinedKw = Math.min(grant.grantedKw, grant.declinedKw + kw);
+        }
+    }
+
+    /** Counts the commitment of a shared pledge, and returns whether its grant covers it. */
+    boolean addCommitment(PledgeModel pledge, long kw) {
+        GrantModel grant = endedByRound.getOrDefault(pledge.roundId, new GrantModel());
+        grant.committedKw += kw;
+        grant.committedDeclinedKw += pledge.declined ? kw : 0;
+        return !liveByRound.containsKey(pledge.roundId) && grant.committedKw + grant.consumedKw <= grant.grantedKw;
+    }
+
+    boolean hasDecline(String roundId) {
+        return liveByRound.containsKey(roundId) && liveByRound.get(roundId).declinedKw > 0;
+    }
+
+    List<Load> listLoads() {
+        return listLoads(null, grant -> grant.grantedKw);
+    }
+
+    /** Omits the part of each grant that only declined pledges can use. */
+    List<Load> listUndeclinedLoads() {
+        return listLoads(
+                null,
+                grant -> Math.max(grant.grantedKw - grant.declinedKw, Math.min(grant.grantedKw, getTotalKw(grant))));
+    }
+
+    /** Call it after the last event of a block. Requires that the bound on a block's work has delayed no pass. */
+    void checkBlock(String resourceId, long timeMillis) {
+        for (GrantModel grant : endedByRound.values()) {
+            assertThat(grant.consumedKw)
+                    .as("consumed_kw of %s in %s", resourceId, grant.roundId)
+                    .isEqualTo(Math.clamp(
+                            grant.declinedKw - grant.committedDeclinedKw, 0, grant.grantedKw - grant.committedKw));
+        }
+        endedByRound.clear();
+        List<GrantModel> byPriority = liveByRound.values().stream()
+                .sorted(Comparator.<GrantModel>comparingLong(grant -> grant.terms.getDeadlineMillis())
+                        .thenComparing(grant -> grant.roundId))
+                .toList();
+        byPriority.forEach(grant -> grant.shareKw = grant.request.getIntendedKw());
+        boolean isOverdrawn = false;
+        for (GrantModel grant : byPriority) {
+            grant.requestedKw = timeMillis < grant.untilMillis ? grant.requestedKw : grant.grantedKw;
+            grant.shareKw = Math.clamp(
+                    getFreeKw(grant, PledgeModel::getDemandedKw, other -> other.shareKw),
+                    0,
+                    Math.min(grant.requestedKw, getExpectedKw(grant)));
+            isOverdrawn |= getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw) < grant.grantedKw;
+        }
+        for (GrantModel grant : byPriority) {
+            GrantReport.Builder expected = createReport(grant);
+            if (isOverdrawn) {
+                // Limits below declined commitments leave no shares to divide.
+                expected.setKeepKw(grant.report.getKeepKw());
+            }
+            assertThat(grant.report)
+                    .as("last report of %s to %s at time_millis=%d", resourceId, grant.roundId, timeMillis)
+                    .isEqualTo(expected.build());
+        }
+    }
+
+    private GrantReport.Builder createReport(GrantModel grant) {
+        boolean isWaiting = grant.grantedKw < grant.requestedKw;
+        long ungrantedKw = getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw);
+        long immediateKw =
+                getFreeKw(grant, PledgeModel::getDemandedKw, other -> Math.max(other.grantedKw, other.shareKw));
+        return GrantReport.newBuilder()
+                .setSequence(grant.request.getSequence())
+                .setEarly(grant.request.getEarly())
+                .setWaiting(isWaiting)
+                .setGrantedKw(normalizeKw(grant, Math.min(grant.shareKw, ungrantedKw)))
+                .setKeepKw(Math.min(grant.shareKw, grant.grantedKw))
+                .setExpectedKw(isWaiting ? getExpectedKw(grant) : normalizeKw(grant, immediateKw))
+                .setAttainableKw(normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, _ -> 0)));
+    }
+
+    private long getExpectedKw(GrantModel grant) {
+        return normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, other -> other.request.getIntendedKw()));
+    }
+
+    private long normalizeKw(GrantModel grant, long kw) {
+        boolean fitsOne = resource.listClaim(grant.roundId).stream().anyMatch(pledge -> pledge.terms.getKw() <= kw);
+        return Math.max(grant.grantedKw, fitsOne ? Math.min(kw, getTotalKw(grant)) : 0);
+    }
+
+    private long getTotalKw(GrantModel grant) {
+        return EscrowOracle.sumHeldKw(resource.listClaim(grant.roundId));
+    }
+
+    private long getFreeKw(
+            GrantModel grant, ToLongFunction<PledgeModel> kwByPledge, ToLongFunction<GrantModel> kwByOtherGrant) {
+        List<Load> loads = new ArrayList<>(resource.listLoads(kwByPledge));
+        loads.addAll(listLoads(grant, kwByOtherGrant));
+        return resource.getFreeKw(grant.terms.getWindow(), loads);
+    }
+
+    private List<Load> listLoads(GrantModel omitted, ToLongFunction<GrantModel> amount) {
+        return liveByRound.values().stream()
+                .filter(grant -> !grant.equals(omitted))
+                .map(grant -> new Load(grant.terms.getWindow(), amount.applyAsLong(grant)))
+                .filter(load -> load.kw() > 0)
+                .toList();
+    }
+}
