@@ -1,6 +1,7 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.RunningClock;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.escrow.EscrowLimits;
@@ -23,6 +24,7 @@ import java.util.List;
 final class Actors {
     final String organizationId;
     final EventLog log = new EventLog();
+    final RunningClock clock;
     final Streams streams;
     final PeerProbes probes;
     final OrganizationHost organization;
@@ -33,6 +35,7 @@ final class Actors {
 
     Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store, EscrowLimits limits) {
         organizationId = organizationRow.getId().intern();
+        clock = new RunningClock(machineRow);
         streams = new Streams(
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
@@ -43,6 +46,7 @@ final class Actors {
                 log,
                 streams,
                 probes,
+                clock,
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 Limits.MAX_OFFER_BYTES_PER_HOME,
                 machineRow.getRoundTripsList());
@@ -59,11 +63,11 @@ final class Actors {
     }
 
     long getChargedBytes() {
-        return rounds.getChargedBytes() + participations.getChargedBytes() + escrow.getChargedBytes();
+        return rounds.getAdmission().getChargedBytes() + participations.getChargedBytes() + escrow.getChargedBytes();
     }
 
     long getNextTimerMillis() {
-        return Math.min(rounds.getNextTimerMillis(), escrow.getNextTimerMillis());
+        return Math.min(rounds.getScheduler().getNextTimerMillis(), escrow.getNextTimerMillis());
     }
 
     void captureChanges(long height, List<RowSource> sources) {

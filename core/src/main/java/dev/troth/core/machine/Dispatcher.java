@@ -89,31 +89,31 @@ final class Dispatcher {
         return results;
     }
 
-    void fireTimers(long discontinuityMillis) {
+    void fireTimers() {
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
         if (input.isBehindStall()) {
             // The requests of earlier blocks had not left at this block's time, so no closing round may time out.
-            actors.rounds.fireNoticeTimers(BASE_TIMER_WORK, discontinuityMillis);
+            actors.rounds.getScheduler().fireNoticeTimers(BASE_TIMER_WORK);
             exchangeLocalMessages();
         } else {
-            fireRoundTimers(discontinuityMillis, cancelledPledgeCount);
+            fireRoundTimers(cancelledPledgeCount);
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
         }
         actors.escrow.pruneCommitments();
     }
 
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
-    private void fireRoundTimers(long discontinuityMillis, long cancelledPledgeCount) {
+    private void fireRoundTimers(long cancelledPledgeCount) {
         long baseWork = input.throttlesTimers() ? THROTTLED_TIMER_WORK : BASE_TIMER_WORK;
         long remainingWork = baseWork + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
-        while (remainingWork > 0 && actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()) {
-            remainingWork -= actors.rounds.fireTimers(remainingWork, discontinuityMillis);
+        while (remainingWork > 0 && actors.rounds.getScheduler().getNextTimerMillis() <= actors.log.getTimeMillis()) {
+            remainingWork -= actors.rounds.getScheduler().fireTimers(remainingWork);
             exchangeLocalMessages();
         }
-        if (actors.rounds.getNextTimerMillis() <= actors.log.getTimeMillis()
+        if (actors.rounds.getScheduler().getNextTimerMillis() <= actors.log.getTimeMillis()
                 && actors.log.getRules().has(Feature.RECENT_TIMERS)) {
-            actors.rounds.fireRecentTimers(baseWork, discontinuityMillis);
+            actors.rounds.getScheduler().fireRecentTimers(baseWork);
             exchangeLocalMessages();
         }
     }

@@ -64,7 +64,7 @@ final class FlowController {
                 ? windows.canSendOffer(actors.escrow.getPendingChargeBytes(homeId), getPeerCount())
                 : !isEnabled()
                         || !homeId.equals(actors.organizationId)
-                        || actors.rounds.getOfferHeadroomBytes(homeId) > 0;
+                        || actors.rounds.getAdmission().getOfferHeadroomBytes(homeId) > 0;
         return admitted
                 ? null
                 : ApiErrors.create(
@@ -88,7 +88,7 @@ final class FlowController {
             FlowControl update = windows == null
                     ? null
                     : windows.updateReceiveLimits(
-                            heapWindowBytes, actors.rounds.getOfferHeadroomBytes(peerId), roundsFit);
+                            heapWindowBytes, actors.rounds.getAdmission().getOfferHeadroomBytes(peerId), roundsFit);
             if (update != null) {
                 actors.streams.send(
                         peerId,
@@ -103,7 +103,7 @@ final class FlowController {
 
     private long updateRemainingHeapBytes() {
         long remainingBytes = maxChargedBytes - actors.getChargedBytes();
-        actors.rounds.setOfferLimits(remainingBytes, getPeerCount());
+        actors.rounds.getAdmission().setOfferLimits(remainingBytes, getPeerCount());
         return remainingBytes;
     }
 

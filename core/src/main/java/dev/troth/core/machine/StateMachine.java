@@ -32,9 +32,6 @@ public final class StateMachine {
     /** While a grace period runs, a timer causes a block at least this often. */
     public static final long HEARTBEAT_MILLIS = 500;
 
-    /** Given the heartbeat, a longer gap between blocks means that the organization was down or its clock jumped. */
-    private static final long MAX_CONTINUOUS_GAP_MILLIS = 1_000;
-
     private final StateReader store;
     private final EscrowLimits limits;
 
@@ -47,9 +44,6 @@ public final class StateMachine {
     private long timeMillis;
     private long leaderTerm;
     private Rules rules;
-    private long discontinuityMillis;
-    /** How far block time has advanced since the last block that was not behind a stall. */
-    private long stalledMillis;
 
     private long evictedHeight;
 
@@ -62,8 +56,6 @@ public final class StateMachine {
         timeMillis = machineRow.getTimeMillis();
         leaderTerm = machineRow.getLeaderTerm();
         rules = Rules.decode(machineRow.getRulesVersion());
-        discontinuityMillis = machineRow.getDiscontinuityMillis();
-        stalledMillis = machineRow.getStalledMillis();
     }
 
     /** Loads the last stored checkpoint. An empty store is the state before genesis. */
@@ -101,11 +93,11 @@ public final class StateMachine {
         Dispatcher dispatcher = new Dispatcher(actors, input, flow);
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
-        dispatcher.fireTimers(discontinuityMillis);
+        dispatcher.fireTimers();
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
-        actors.rounds.endBlock();
+        actors.rounds.getScheduler().endBlock();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
         EscrowOutput pledges = actors.escrow.endBlock();
         return new BlockOutput(
@@ -130,7 +122,8 @@ public final class StateMachine {
 
     /** Returns the first of the timers that can send a message. */
     long getNextProtocolTimerMillis() {
-        long heartbeatMillis = actors.rounds.isAnyGraceRunning() ? timeMillis + HEARTBEAT_MILLIS : TimerQueue.NEVER;
+        long heartbeatMillis =
+                actors.rounds.getScheduler().isAnyGraceRunning() ? timeMillis + HEARTBEAT_MILLIS : TimerQueue.NEVER;
         return Math.min(heartbeatMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
 
@@ -159,11 +152,8 @@ public final class StateMachine {
         resourceViews.clear();
         Block block = input.block;
         long blockTimeMillis = Math.max(timeMillis, block.getTimeMillis());
-        long gapMillis = stalledMillis + blockTimeMillis - timeMillis;
-        stalledMillis = input.isBehindStall() ? gapMillis : 0;
-        if (block.getLeaderTerm() != leaderTerm || gapMillis > MAX_CONTINUOUS_GAP_MILLIS) {
-            discontinuityMillis = blockTimeMillis;
-        }
+        long elapsedMillis = blockTimeMillis - timeMillis;
+        boolean hasNewLeader = block.getLeaderTerm() != leaderTerm;
         timeMillis = blockTimeMillis;
         leaderTerm = block.getLeaderTerm();
         if (input.height == 1) {
@@ -182,6 +172,7 @@ public final class StateMachine {
         Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
+        actors.clock.advanceTime(actors.log, elapsedMillis, hasNewLeader, input.isBehindStall());
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
             previousRules = actors.streams.getInitialRules();
@@ -200,13 +191,12 @@ public final class StateMachine {
     }
 
     private List<RowSource> captureChanges(long height) {
-        MachineRow row = MachineRow.newBuilder()
+        MachineRow row = actors.clock
+                .writeTo(MachineRow.newBuilder())
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
                 .setRulesVersion(rules.encode())
                 .setInitialRulesVersion(actors.streams.getInitialRules().encode())
-                .setDiscontinuityMillis(discontinuityMillis)
-                .setStalledMillis(stalledMillis)
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
                 .addAllStreams(actors.streams.toRows())
                 .addAllRoundTrips(actors.rounds.captureRoundTrips())

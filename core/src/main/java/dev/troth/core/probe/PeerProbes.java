@@ -38,6 +38,10 @@ public final class PeerProbes implements Freshness {
             return Math.min(row.getLastRoundTripMillis(), row.getPreviousRoundTripMillis());
         }
 
+        long getLastRequestMillis() {
+            return unansweredMillis.isEmpty() ? row.getAnsweredMillis() : unansweredMillis.getLast();
+        }
+
         void addRoundTrip(long requestMillis, long nowMillis) {
             if (requestMillis < row.getLastRoundTripEndMillis()) {
                 // Round trips that overlap can contain the same outage, so they count as one.
@@ -75,9 +79,7 @@ public final class PeerProbes implements Freshness {
                         .setLastRoundTripMillis(INITIAL_ROUND_TRIP_MILLIS)
                         .setPreviousRoundTripMillis(INITIAL_ROUND_TRIP_MILLIS)
                         .build()));
-        long lastMillis =
-                peer.unansweredMillis.isEmpty() ? peer.row.getAnsweredMillis() : peer.unansweredMillis.getLast();
-        if (lastMillis < nowMillis && peer.unansweredMillis.size() < MAX_UNANSWERED_COUNT) {
+        if (peer.getLastRequestMillis() < nowMillis && peer.unansweredMillis.size() < MAX_UNANSWERED_COUNT) {
             peer.unansweredMillis.addLast(nowMillis);
             streams.send(
                     peerId,
@@ -85,6 +87,14 @@ public final class PeerProbes implements Freshness {
                     StreamMessage.newBuilder()
                             .setProbe(Probe.newBuilder().setTimeMillis(nowMillis))
                             .build());
+        }
+    }
+
+    /** As {@link #requestProbe}, unless {@code peerId} was probed at {@code sinceMillis} or later. */
+    public void requestProbeSince(String peerId, long sinceMillis) {
+        Peer peer = peers.get(peerId);
+        if (peer == null || peer.getLastRequestMillis() < sinceMillis) {
+            requestProbe(peerId);
         }
     }
 

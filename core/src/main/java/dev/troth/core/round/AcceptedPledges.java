@@ -4,6 +4,8 @@ import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.clearing.Candidate;
+import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.StoredBytes;
 import dev.troth.core.state.Table;
@@ -16,6 +18,7 @@ import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.RoundRow;
+import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A full chunk is written once, and again only if the state of one of its pledges changes. The last, partial chunk is
  * stored in the round's row, so most rounds have one row. A stored chunk is decoded on first use.
  */
-final class AcceptedPledges {
+public final class AcceptedPledges {
     static final int ABSENT = PledgeIndex.ABSENT;
     private static final int ORDINARY_OFFER_BYTES = 128;
     private static final PledgeChunk[] NO_CHUNKS = {};
@@ -83,7 +86,7 @@ final class AcceptedPledges {
         fullChunks = size < CAPACITY ? NO_CHUNKS : new PledgeChunk[size / CAPACITY];
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
@@ -147,8 +150,16 @@ final class AcceptedPledges {
         getChunk(index).copyOffer(index % CAPACITY, length, output);
     }
 
-    Offer parseOffer(int index) {
+    public Offer parseOffer(int index) {
         return getChunk(index).parseOffer(index % CAPACITY);
+    }
+
+    public Solver compileSolver(RoundTerms terms, Rules rules) {
+        if (terms.getCapKw() == 0
+                && PledgeSets.select(size, this::isConditional).isEmpty()) {
+            return Solver.compileUnconditional(terms, size, this::getKw, index -> getCountedKw(index) > 0);
+        }
+        return Solver.compile(terms, rules, viewCandidates());
     }
 
     /** Returns a list that parses a pledge each time that it is read. */
@@ -172,7 +183,7 @@ final class AcceptedPledges {
     }
 
     /** Returns the index in the audience of the organization that made the pledge. */
-    int getOwnerIndex(int index) {
+    public int getOwnerIndex(int index) {
         return getChunk(index).getOwnerIndex(index % CAPACITY);
     }
 
@@ -180,11 +191,11 @@ final class AcceptedPledges {
         return audience.getOrganizationId(getOwnerIndex(index));
     }
 
-    long getKw(int index) {
+    public long getKw(int index) {
         return getChunk(index).getKw(index % CAPACITY);
     }
 
-    boolean isShared(int index) {
+    public boolean isShared(int index) {
         return getChunk(index).hasFlag(index % CAPACITY, PledgeChunk.SHARED);
     }
 
@@ -203,7 +214,7 @@ final class AcceptedPledges {
     }
 
     /** Returns whether the pledge was neither withdrawn nor left out after a decline. */
-    boolean isActive(int index) {
+    public boolean isActive(int index) {
         AcceptedPledgeState state = getState(index);
         return !state.getWithdrawn() && state.getDispositionValue() != Disposition.DISPOSITION_DECLINED_VALUE;
     }
@@ -214,13 +225,13 @@ final class AcceptedPledges {
     }
 
     /** Returns the indexes in the audience of the organizations that have pledged. The caller must not change the set. */
-    BitSet getOwners() {
+    public BitSet getOwners() {
         scanNewPledges();
         return Objects.requireNonNull(owners);
     }
 
     /** The caller must not change the set. */
-    BitSet getShared() {
+    public BitSet getShared() {
         scanNewPledges();
         return Objects.requireNonNull(shared);
     }
@@ -229,7 +240,7 @@ final class AcceptedPledges {
         return PledgeSets.select(size, this::isDeclined);
     }
 
-    BitSet selectByOwner(IntPredicate isSelectedOwner) {
+    public BitSet selectByOwner(IntPredicate isSelectedOwner) {
         return PledgeSets.select(size, index -> isSelectedOwner.test(getOwnerIndex(index)));
     }
 

@@ -41,7 +41,7 @@ final class Closing {
         this.pledges = pledges;
         this.votes = votes;
         retries = new VoteRetries(pledges, votes);
-        solver = compileSolver(terms, rules, pledges);
+        solver = pledges.compileSolver(terms, rules);
         active = PledgeSets.select(pledges.size(), pledges::isActive);
         firm = PledgeSets.subtract(active, pledges.getShared());
         attempt = row.getAttempt();
@@ -49,15 +49,6 @@ final class Closing {
         graceStartMillis = row.getGraceStartMillis();
         graceElapsed = row.getGraceElapsed();
         parked = row.getParked();
-    }
-
-    static Solver compileSolver(RoundTerms terms, Rules rules, AcceptedPledges pledges) {
-        if (terms.getCapKw() == 0
-                && PledgeSets.select(pledges.size(), pledges::isConditional).isEmpty()) {
-            return Solver.compileUnconditional(
-                    terms, pledges.size(), pledges::getKw, index -> pledges.getCountedKw(index) > 0);
-        }
-        return Solver.compile(terms, rules, pledges.viewCandidates());
     }
 
     void startAttempt(AttemptStarted event, long timeMillis) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each method takes the lead of every organization, in milliseconds, by its id.
  */
-final class EarlyEvaluation {
+public final class EarlyEvaluation {
     private EarlyEvaluation() {}
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
@@ -88,12 +88,12 @@ final class EarlyEvaluation {
     }
 
     /** A round that misses its target aborts at the deadline without asking anyone, so it takes no lock. */
-    private static boolean isWorthAsking(RoundActor round) {
+    public static boolean isWorthAsking(RoundActor round) {
         return round.getRules().has(Feature.EARLY_REQUESTS) && round.getPledgedKw() >= round.getTargetKw();
     }
 
     /** Leads are read only from this time on, because a round can stay open for hours. */
-    private static long getPlanningMillis(RoundActor round) {
+    public static long getPlanningMillis(RoundActor round) {
         return round.getDeadlineMillis() - RoundTrips.MAX_LEAD_MILLIS;
     }
 
@@ -103,7 +103,7 @@ final class EarlyEvaluation {
     }
 
     /** The home's own pledges answer within the deadline's block. */
-    private static long getRequestMillis(RoundActor round, int ownerIndex, ToIntFunction<String> leads) {
+    public static long getRequestMillis(RoundActor round, int ownerIndex, ToIntFunction<String> leads) {
         int leadMillis = ownerIndex == round.getHomeIndex()
                 ? 0
                 : leads.applyAsInt(round.getAudience().getOrganizationId(ownerIndex));

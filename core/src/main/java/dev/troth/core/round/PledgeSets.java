@@ -7,29 +7,29 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /** Operations on sets of pledge indexes. None of them changes an argument. */
-final class PledgeSets {
+public final class PledgeSets {
     private PledgeSets() {}
 
-    static BitSet unite(BitSet first, BitSet second) {
+    public static BitSet unite(BitSet first, BitSet second) {
         BitSet result = (BitSet) first.clone();
         result.or(second);
         return result;
     }
 
-    static BitSet intersect(BitSet first, BitSet second) {
+    public static BitSet intersect(BitSet first, BitSet second) {
         BitSet result = (BitSet) first.clone();
         result.and(second);
         return result;
     }
 
-    static BitSet subtract(BitSet first, BitSet second) {
+    public static BitSet subtract(BitSet first, BitSet second) {
         BitSet result = (BitSet) first.clone();
         result.andNot(second);
         return result;
     }
 
     /** Returns the indexes below {@code count} that pass {@code predicate}. */
-    static BitSet select(int count, IntPredicate predicate) {
+    public static BitSet select(int count, IntPredicate predicate) {
         BitSet indexes = new BitSet(count);
         for (int index = 0; index < count; index++) {
             if (predicate.test(index)) {
@@ -37,6 +37,17 @@ final class PledgeSets {
             }
         }
         return indexes;
+    }
+
+    /** Returns the members of {@code indexes} that pass {@code predicate}. */
+    public static BitSet filter(BitSet indexes, IntPredicate predicate) {
+        BitSet result = new BitSet();
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            if (predicate.test(index)) {
+                result.set(index);
+            }
+        }
+        return result;
     }
 
     static BitSet fromNumbers(List<Integer> numbers) {

@@ -27,6 +27,9 @@ public final class RoundViews {
         } else if (round.hasClosing()) {
             owing = pledges.findOwners(round.getVotes().getOutstanding());
             view.setStatus(ROUND_STATUS_CLOSING);
+        } else if (round.isClosingWithGrants()) {
+            owing = PledgeSets.unite(round.getClosingState().findWaitingOwners(), round.getAwaitedPeers());
+            view.setStatus(ROUND_STATUS_CLOSING);
         } else {
             return;
         }
@@ -62,6 +65,10 @@ public final class RoundViews {
         if (round.getOutcome() != null) {
             return UnaryOperator.identity();
         }
+        if (round.isClosingWithGrants()) {
+            long possibleKw = round.getClosingState().computePossibleKw();
+            return view -> view.toBuilder().setHoldingKw(possibleKw).build();
+        }
         if (round.hasClosing()) {
             Solver solver = round.getClosing().getSolver();
             BitSet possible = round.getClosing().getPossible();
@@ -72,7 +79,7 @@ public final class RoundViews {
         Rules rules = round.getRules();
         AcceptedPledges pledges = round.getPledges().createSnapshot();
         return view -> {
-            Solver solver = Closing.compileSolver(terms, rules, pledges);
+            Solver solver = pledges.compileSolver(terms, rules);
             BitSet holding = solver.solve(PledgeSets.select(pledges.size(), pledges::isActive));
             return view.toBuilder().setHoldingKw(solver.getTotalKw(holding)).build();
         };

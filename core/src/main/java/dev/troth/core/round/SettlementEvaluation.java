@@ -137,7 +137,7 @@ final class SettlementEvaluation {
     private static Selection getSelection(RoundActor round) {
         Solver solver = round.hasClosing()
                 ? round.getClosing().getSolver()
-                : Closing.compileSolver(round.getTerms(), round.getRules(), round.getPledges());
+                : round.getPledges().compileSolver(round.getTerms(), round.getRules());
         return solver.restoreSelection(round.getPledges().size(), round::getCommittedKw);
     }
 }

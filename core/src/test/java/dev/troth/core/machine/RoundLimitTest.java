@@ -16,6 +16,7 @@ import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.RunningClock;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
@@ -28,6 +29,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Announce;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.MachineRow;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.StreamMessage;
@@ -193,6 +195,7 @@ class RoundLimitTest {
                 log,
                 streams,
                 new PeerProbes("home", log, streams, List.of()),
+                new RunningClock(MachineRow.getDefaultInstance()),
                 maxRoundBytes,
                 Long.MAX_VALUE,
                 List.of());
@@ -205,6 +208,6 @@ class RoundLimitTest {
 
     private static void settleRound(RoundHost host, String name) {
         host.cancelRound(OPERATOR, "home:" + name);
-        host.fireTimers(Long.MAX_VALUE, 0);
+        host.getScheduler().fireTimers(Long.MAX_VALUE);
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.RunningClock;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Rules;
@@ -19,6 +20,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.Event;
+import dev.troth.proto.MachineRow;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
@@ -109,6 +111,7 @@ class OfferBudgetTest {
                 log,
                 streams,
                 new PeerProbes("home", log, streams, List.of()),
+                new RunningClock(MachineRow.getDefaultInstance()),
                 Long.MAX_VALUE,
                 MAX_BYTES,
                 List.of());

@@ -1,0 +1,95 @@
+package dev.troth.core.closing;
+
+import dev.troth.core.round.AcceptedPledges;
+import dev.troth.proto.GrantRequest;
+import dev.troth.proto.GrantRequests;
+import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The claims of one round, in the order of their first pledges. A claim outlasts its withdrawn pledges. */
+final class Claims {
+    private final AcceptedPledges pledges;
+    private final List<Claim> claims = new ArrayList<>();
+    private final Map<String, Claim> claimsByResource = new HashMap<>();
+    /** Ends with the last shared pledge or later. It is null for a firm pledge. */
+    private @Nullable Claim[] claimsByPledge = {};
+
+    private int scannedCount;
+
+    Claims(AcceptedPledges pledges) {
+        this.pledges = pledges;
+    }
+
+    /** The caller must not change the list. */
+    List<Claim> listAll() {
+        scanNewPledges();
+        return claims;
+    }
+
+    @Nullable
+    Claim findByResource(String resourceId) {
+        scanNewPledges();
+        return claimsByResource.get(resourceId);
+    }
+
+    /** Returns null for a firm pledge. */
+    @Nullable
+    Claim findByPledge(int index) {
+        scanNewPledges();
+        return index < claimsByPledge.length ? claimsByPledge[index] : null;
+    }
+
+    /** Returns the pledged kW of the shared pledges that pass {@code isCounted}, by claim. */
+    long[] sumPledges(IntPredicate isCounted) {
+        long[] totalsKw = new long[listAll().size()];
+        BitSet shared = pledges.getShared();
+        for (int index = shared.nextSetBit(0); index >= 0; index = shared.nextSetBit(index + 1)) {
+            if (isCounted.test(index)) {
+                totalsKw[Objects.requireNonNull(claimsByPledge[index]).index] += pledges.getKw(index);
+            }
+        }
+        return totalsKw;
+    }
+
+    /** Returns the event with the requests that {@code createRequest} gives, or null if there is none. */
+    RoundEvent.@Nullable Builder createRequests(Function<Claim, @Nullable GrantRequest> createRequest) {
+        GrantRequests.Builder requests = GrantRequests.newBuilder();
+        for (Claim claim : listAll()) {
+            GrantRequest request = createRequest.apply(claim);
+            if (request != null) {
+                requests.addRequests(request);
+            }
+        }
+        return requests.getRequestsCount() == 0 ? null : RoundEvent.newBuilder().setGrantsRequested(requests);
+    }
+
+    private void scanNewPledges() {
+        for (; scannedCount < pledges.size(); scannedCount++) {
+            if (pledges.isShared(scannedCount)) {
+                addPledge(scannedCount);
+            }
+        }
+    }
+
+    private void addPledge(int index) {
+        Claim claim = claimsByResource.computeIfAbsent(
+                pledges.parseOffer(index).getTerms().getResource(),
+                resourceId -> new Claim(claims.size(), resourceId, pledges.getOwnerIndex(index)));
+        if (claim.index == claims.size()) {
+            claims.add(claim);
+        }
+        if (index >= claimsByPledge.length) {
+            claimsByPledge = Arrays.copyOf(claimsByPledge, Math.max(pledges.size(), 2 * claimsByPledge.length));
+        }
+        claimsByPledge[index] = claim;
+    }
+}

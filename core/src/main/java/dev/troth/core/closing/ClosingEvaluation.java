@@ -1,0 +1,203 @@
+package dev.troth.core.closing;
+
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+
+import dev.troth.core.round.AcceptedPledges;
+import dev.troth.core.round.HomeContext;
+import dev.troth.core.round.PledgeSets;
+import dev.troth.core.round.RoundActor;
+import dev.troth.proto.AttemptStarted;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.GraceElapsed;
+import dev.troth.proto.ReadinessChanged;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundParked;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the next event of a round between its deadline and its decision. The rules are level-triggered: they read the
+ * round's state and the time, never the input that caused the evaluation, so an additional evaluation is harmless.
+ */
+final class ClosingEvaluation {
+    /** A request's timeout doubles with each attempt, up to this or the round's grace, whichever is longer. */
+    private static final long MAX_DOUBLED_TIMEOUT_MILLIS = 600_000;
+
+    private static final int MAX_DOUBLING_COUNT = 20;
+
+    private final RoundActor round;
+    private final HomeContext home;
+    private final ClosingState state;
+    private final Selections selections;
+    private final List<Claim> claims;
+    private final BitSet possible;
+    /** By claim: its part of {@link #possible}. */
+    private final long[] neededKw;
+    /** The pledges that may carry the target once their owners are fresh. */
+    private final BitSet responsive;
+
+    private ClosingEvaluation(RoundActor round, HomeContext home) {
+        this.round = round;
+        this.home = home;
+        state = round.getClosingState();
+        selections = state.getSelections();
+        claims = state.getClaims().listAll();
+        possible = selections.findPossible();
+        neededKw = state.getClaims().sumPledges(possible::get);
+        responsive = findResponsive();
+    }
+
+    /** Returns the next event, or null if the round must wait. */
+    static @Nullable RoundEvent decideNextEvent(RoundActor round, HomeContext home) {
+        if (round.isOpen()) {
+            return startAttempt(round, home).build();
+        }
+        if (home.nowMillis() >= ClosingTimes.getExpiryMillis(round)) {
+            return GrantOutcomes.abortRound(round, ABORT_REASON_EXPIRED, home);
+        }
+        Selections selections = round.getClosingState().getSelections();
+        if (!selections
+                .select(Claim::getAttainableKw, selections.getActive(), home)
+                .meetsTarget()) {
+            return GrantOutcomes.abortRound(round, ABORT_REASON_TARGET_NOT_MET, home);
+        }
+        RoundEvent.Builder event = new ClosingEvaluation(round, home).decideStep();
+        if (event == null) {
+            return null;
+        }
+        List<String> ownerIds = round.getPledges().getOwners().stream()
+                .mapToObj(round.getAudience()::getOrganizationId)
+                .toList();
+        return event.addAllFreshness(home.freshness().createEvidence(ownerIds)).build();
+    }
+
+    private RoundEvent.@Nullable Builder decideStep() {
+        if (!isViable()) {
+            long[] zeroKw = new long[claims.size()];
+            return state.isParked()
+                    ? requestGrants(zeroKw, zeroKw)
+                    : RoundEvent.newBuilder().setParked(RoundParked.getDefaultInstance());
+        }
+        if (state.isParked()) {
+            return startAttempt(round, home);
+        }
+        if (!state.isGraceElapsed() && home.nowMillis() >= ClosingTimes.getGraceEndMillis(round, home)) {
+            return RoundEvent.newBuilder().setGraceElapsed(GraceElapsed.getDefaultInstance());
+        }
+        Selector.Result granted = selections.select(Claim::getGrantedKw, responsive, home);
+        boolean wasReady = state.getReadyMillis() != ClosingState.NOT_READY;
+        boolean isReady = granted.meetsTarget() && (state.isGraceElapsed() || hasAllAnswers());
+        RoundEvent decision = isReady ? tryFinalize(wasReady ? state.getReadyMillis() : home.nowMillis()) : null;
+        if (decision != null) {
+            return decision.toBuilder();
+        }
+        if (isReady != wasReady) {
+            return RoundEvent.newBuilder()
+                    .setReadinessChanged(ReadinessChanged.newBuilder().setReady(isReady));
+        }
+        return requestGrants(neededKw, computeIntents(granted));
+    }
+
+    /**
+     * Returns whether the round has a reason to hold grants. A parked round must pass both tests, because a limited search
+     * can fail with more owners and succeed with fewer, and the round would then park and start attempts without end.
+     */
+    private boolean isViable() {
+        boolean awaitsOverdueOwners = !state.isParked() && !state.isGraceElapsed();
+        return home.nowMillis() < ClosingTimes.getLimitMillis(round)
+                && selections
+                        .select(Claim::getExpectedKw, selections.getActive(), home)
+                        .meetsTarget()
+                && (awaitsOverdueOwners
+                        || selections
+                                .select(Claim::getExpectedKw, responsive, home)
+                                .meetsTarget());
+    }
+
+    private boolean hasAllAnswers() {
+        return claims.stream().allMatch(this::isComplete) && !awaitsMeritOrder(state.getAttemptStartMillis());
+    }
+
+    private boolean isComplete(Claim claim) {
+        return claim.isComplete(neededKw[claim.index]);
+    }
+
+    /** Within grace a capped round needs every owner, or it would call pledges in the order of their answers. */
+    private boolean awaitsMeritOrder(long sinceMillis) {
+        return round.getTerms().getCapKw() != 0
+                && !state.isGraceElapsed()
+                && !PledgeSets.subtract(possible, findFresh(sinceMillis)).isEmpty();
+    }
+
+    private @Nullable RoundEvent tryFinalize(long readyMillis) {
+        BitSet fresh = findFresh(readyMillis);
+        Selector.Result selected = selections.select(Claim::getGrantedKw, fresh, home);
+        if (!selected.meetsTarget() || awaitsMeritOrder(readyMillis)) {
+            return null;
+        }
+        RoundEvent decision = GrantOutcomes.finalizeRound(round, selected, fresh, home);
+        // An overdue owner is not awaited, or a pledge that requires it would make the round expire.
+        boolean awaitsAnswer = home.nowMillis() >= ClosingTimes.getDeferralLimitMillis(round)
+                && PledgeSets.subtract(responsive, fresh).intersects(selected.members())
+                && decision.getDecided().getDispositions().getDetailsList().stream()
+                        .anyMatch(DispositionDetail::getDeferred);
+        return awaitsAnswer ? null : decision;
+    }
+
+    /** An intent lets rivals proceed while this round waits for other claims. A cap or a recall could remove any member. */
+    private long[] computeIntents(Selector.Result granted) {
+        boolean statesIntent = granted.meetsTarget()
+                && round.getTerms().getCapKw() == 0
+                && claims.stream().anyMatch(Claim::isContended)
+                && claims.stream().noneMatch(Claim::isRecalled);
+        return statesIntent ? state.getClaims().sumPledges(granted.members()::get) : new long[claims.size()];
+    }
+
+    private RoundEvent.@Nullable Builder requestGrants(long[] requestedKw, long[] intendedKw) {
+        long graceMillis = round.getTerms().getGraceMillis();
+        long doubledMillis = graceMillis << Math.min(state.getAttempt() - 1, MAX_DOUBLING_COUNT);
+        long timeoutMillis = Math.max(graceMillis, Math.min(doubledMillis, MAX_DOUBLED_TIMEOUT_MILLIS));
+        return state.getClaims()
+                .createRequests(claim -> claim.createRequest(
+                        requestedKw[claim.index], intendedKw[claim.index], timeoutMillis, /* isEarly= */ false));
+    }
+
+    /** A round that needs no freshness still needs its grants, so it does not count on one that an overdue owner owes. */
+    private BitSet findResponsive() {
+        BitSet overdue = selectByOwner(home.freshness()::isOverdue);
+        if (!round.getTerms().getConfirmFirmPledges()) {
+            overdue = PledgeSets.filter(
+                    overdue,
+                    index -> state.getClaims().findByPledge(index) instanceof Claim claim
+                            && claim.getGrantedKw() < round.getPledges().getKw(index));
+        }
+        return PledgeSets.subtract(selections.getActive(), overdue);
+    }
+
+    private BitSet findFresh(long readyMillis) {
+        return round.getTerms().getConfirmFirmPledges()
+                ? PledgeSets.subtract(
+                        selections.getActive(),
+                        selectByOwner(id -> !home.freshness().isFresh(id, readyMillis)))
+                : selections.getActive();
+    }
+
+    private BitSet selectByOwner(Predicate<String> isSelectedId) {
+        AcceptedPledges pledges = round.getPledges();
+        BitSet owners = PledgeSets.filter(
+                pledges.getOwners(),
+                owner -> isSelectedId.test(round.getAudience().getOrganizationId(owner)));
+        return owners.isEmpty() ? owners : pledges.selectByOwner(owners::get);
+    }
+
+    private static RoundEvent.Builder startAttempt(RoundActor round, HomeContext home) {
+        return RoundEvent.newBuilder()
+                .setAttemptStarted(AttemptStarted.newBuilder()
+                        .setAttempt(round.getClosingState().getAttempt() + 1)
+                        .setGraceMillis(round.getTerms().getGraceMillis())
+                        .setSkippedMillis(home.skippedMillis()));
+    }
+}

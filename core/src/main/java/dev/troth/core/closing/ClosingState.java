@@ -1,0 +1,182 @@
+package dev.troth.core.closing;
+
+import dev.troth.core.actor.Holders;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.round.RoundActor;
+import dev.troth.proto.GrantClosingRow;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantReports;
+import dev.troth.proto.RoundEvent;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The claims and the attempt of an undecided round. The fields are those of {@link GrantClosingRow}. */
+public final class ClosingState {
+    static final long NOT_READY = 0;
+
+    private final RoundActor round;
+    private final Claims claims;
+    private @Nullable Selections selections;
+    private int attempt;
+    private long attemptStartMillis;
+    private long skippedMillis;
+    private boolean graceElapsed;
+    private boolean parked;
+    private long readyMillis;
+    private long requestMillis;
+
+    public ClosingState(RoundActor round, GrantClosingRow row) {
+        this.round = round;
+        claims = new Claims(round.getPledges());
+        row.getClaimsList()
+                .forEach(claim -> claims.listAll().get(claim.getIndex()).loadRow(claim));
+        attempt = row.getAttempt();
+        attemptStartMillis = row.getAttemptStartMillis();
+        skippedMillis = row.getSkippedMillis();
+        graceElapsed = row.getGraceElapsed();
+        parked = row.getParked();
+        readyMillis = row.getReadyMillis();
+        requestMillis = row.getRequestMillis();
+    }
+
+    /** Takes every event of the round, and ignores those that do not concern it. */
+    public void applyEvent(RoundEvent event, long timeMillis) {
+        switch (event.getKindCase()) {
+            case ATTEMPT_STARTED -> {
+                attempt = event.getAttemptStarted().getAttempt();
+                attemptStartMillis = timeMillis;
+                skippedMillis = event.getAttemptStarted().getSkippedMillis();
+                graceElapsed = false;
+                parked = false;
+            }
+            case GRANTS_REQUESTED -> {
+                event.getGrantsRequested()
+                        .getRequestsList()
+                        .forEach(request -> getClaim(request.getResource()).applyRequest(request));
+                requestMillis = timeMillis;
+            }
+            case GRANTS_REPORTED ->
+                event.getGrantsReported()
+                        .getReportsList()
+                        .forEach(report -> getClaim(report.getResource()).applyReport(report));
+            case READINESS_CHANGED -> readyMillis = event.getReadinessChanged().getReady() ? timeMillis : NOT_READY;
+            case GRACE_ELAPSED -> graceElapsed = true;
+            case PARKED -> {
+                parked = true;
+                readyMillis = NOT_READY;
+            }
+            default -> {}
+        }
+    }
+
+    /** Takes a pledge that was withdrawn or declined. */
+    public void removePledge(int index) {
+        if (selections != null) {
+            selections.removePledge(index);
+        }
+    }
+
+    public void checkReports(int senderIndex, GrantReports reports) throws InvalidMessageException {
+        for (GrantReport report : reports.getReportsList()) {
+            Claim claim = claims.findByResource(report.getResource());
+            if (claim == null || claim.ownerIndex != senderIndex) {
+                throw new InvalidMessageException(
+                        "resource has no shared pledge of the sender in round " + round.getId());
+            }
+            if (report.getSequence() < 1 || report.getSequence() > claim.getSequence()) {
+                throw new InvalidMessageException(
+                        "sequence=" + report.getSequence() + " is not that of a request for " + claim.resourceId);
+            }
+            if (report.getKeepKw() < 0
+                    || report.getKeepKw() > report.getGrantedKw()
+                    || report.getExpectedKw() < 0
+                    || report.getAttainableKw() < 0) {
+                throw new InvalidMessageException(
+                        "the report for " + claim.resourceId + " has a negative amount, or keep_kw above granted_kw");
+            }
+            Holders.requireValid(report.getTakenByList());
+        }
+    }
+
+    /** Returns whether the first attempt has started. */
+    public boolean isClosing() {
+        return attempt > 0;
+    }
+
+    /** Until this is true, the state holds only caches, whose existence must have no effect. */
+    public boolean hasEvents() {
+        return attempt > 0 || requestMillis > 0;
+    }
+
+    /** Returns the audience indexes of the organizations with a waiting claim. */
+    public BitSet findWaitingOwners() {
+        BitSet owners = new BitSet();
+        claims.listAll().stream().filter(Claim::isWaiting).forEach(claim -> owners.set(claim.ownerIndex));
+        return owners;
+    }
+
+    /** Returns the kW that some outcome may still commit. Requires {@link #isClosing}. */
+    public long computePossibleKw() {
+        return getSelections().getSolver().getTotalKw(getSelections().findPossible());
+    }
+
+    public GrantClosingRow toRow() {
+        GrantClosingRow.Builder row = GrantClosingRow.newBuilder()
+                .setAttempt(attempt)
+                .setAttemptStartMillis(attemptStartMillis)
+                .setSkippedMillis(skippedMillis)
+                .setGraceElapsed(graceElapsed)
+                .setParked(parked)
+                .setReadyMillis(readyMillis)
+                .setRequestMillis(requestMillis);
+        claims.listAll().stream()
+                .filter(claim -> claim.getSequence() > 0)
+                .forEach(claim -> row.addClaims(claim.toRow()));
+        return row.build();
+    }
+
+    Claims getClaims() {
+        return claims;
+    }
+
+    /** Requires that the round accepts no more pledges. */
+    Selections getSelections() {
+        if (selections == null) {
+            selections = new Selections(round, claims);
+        }
+        return selections;
+    }
+
+    int getAttempt() {
+        return attempt;
+    }
+
+    long getAttemptStartMillis() {
+        return attemptStartMillis;
+    }
+
+    long getSkippedMillis() {
+        return skippedMillis;
+    }
+
+    boolean isGraceElapsed() {
+        return graceElapsed;
+    }
+
+    boolean isParked() {
+        return parked;
+    }
+
+    long getReadyMillis() {
+        return readyMillis;
+    }
+
+    long getRequestMillis() {
+        return requestMillis;
+    }
+
+    private Claim getClaim(String resourceId) {
+        return Objects.requireNonNull(claims.findByResource(resourceId));
+    }
+}

@@ -1,0 +1,138 @@
+package dev.troth.core.closing;
+
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.core.actor.Holders;
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.clearing.Solver;
+import dev.troth.core.round.HomeContext;
+import dev.troth.core.round.OutcomeBuilder;
+import dev.troth.core.round.PledgeSets;
+import dev.troth.core.round.RoundActor;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.Disposition;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundEvent;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Gives each pledge its disposition, from a selection and the claims' reports. */
+final class GrantOutcomes {
+    private final RoundActor round;
+    private final Claims claims;
+    private final Solver solver;
+    private final OutcomeBuilder outcome;
+    /** By claim: its part of the selection. */
+    private final long[] selectedKw;
+    /** The shared pledges whose conditions could hold, but that exceed their claim's limit beside the selection. */
+    private final BitSet taken;
+    /** The pledges whose conditions hold without {@link #taken}. */
+    private final BitSet holding;
+
+    private GrantOutcomes(RoundActor round, BitSet selected, ToLongFunction<Claim> limitKw) {
+        this.round = round;
+        claims = round.getClosingState().getClaims();
+        Selections selections = round.getClosingState().getSelections();
+        solver = selections.getSolver();
+        outcome = new OutcomeBuilder(round);
+        selectedKw = claims.sumPledges(selected::get);
+        BitSet active = selections.getActive();
+        BitSet solved = selected.equals(active) ? selected : solver.solve(active);
+        taken = PledgeSets.filter(PledgeSets.subtract(solved, selected), index -> exceedsLimit(index, limitKw));
+        holding = taken.isEmpty() ? solved : solver.solve(PledgeSets.subtract(solved, taken));
+    }
+
+    /** The cap rule runs on {@code selected}, and keeps the target on the {@code fresh} pledges. */
+    static RoundEvent finalizeRound(RoundActor round, Selector.Result selected, BitSet fresh, HomeContext home) {
+        return new GrantOutcomes(round, selected.members(), Claim::getExpectedKw)
+                .buildFinalization(selected, fresh, home);
+    }
+
+    static RoundEvent abortRound(RoundActor round, AbortReason reason, HomeContext home) {
+        if (round.isOpen()) {
+            return OutcomeBuilder.abortOpenRound(round, reason, home.nowMillis());
+        }
+        Selections selections = round.getClosingState().getSelections();
+        Selector.Result attainable = selections.select(Claim::getAttainableKw, selections.getActive(), home);
+        return new GrantOutcomes(round, attainable.members(), Claim::getAttainableKw)
+                .buildAbort(attainable, reason, home);
+    }
+
+    private RoundEvent buildFinalization(Selector.Result selected, BitSet fresh, HomeContext home) {
+        BitSet finalSet = selected.members();
+        Selection called = solver.select(finalSet, fresh, home.blockRules());
+        BitSet members = called.getMembers();
+        BitSet deferred = outcome.findDeferred(called, members, fresh);
+        for (int index = 0; index < round.getPledges().size(); index++) {
+            if (members.get(index)) {
+                outcome.addCommitted(index, called.getCalledKw(index), deferred.get(index));
+            } else if (finalSet.get(index)) {
+                outcome.add(index, DISPOSITION_SURPLUS);
+            } else if (holding.get(index)
+                    && (exceedsLimit(index, Claim::getGrantedKw)
+                            || (selected.isSearchLimited() && outcome.holdsBeside(index, solver, finalSet)))) {
+                outcome.add(index, DISPOSITION_UNCONFIRMED);
+            } else {
+                addExcluded(index, DISPOSITION_CONDITION_UNMET, finalSet);
+            }
+        }
+        outcome.addConditionInputs(called, home.peerRules());
+        return outcome.build(
+                OutcomeSummary.newBuilder()
+                        .setStatus(ROUND_STATUS_FINALIZED)
+                        .setCommittedKw(called.getTotalKw())
+                        .setSearchLimited(selected.isSearchLimited()),
+                home.nowMillis());
+    }
+
+    private RoundEvent buildAbort(Selector.Result attainable, AbortReason reason, HomeContext home) {
+        for (int index = 0; index < round.getPledges().size(); index++) {
+            if (holding.get(index)) {
+                outcome.add(index, DISPOSITION_ROUND_ABORTED);
+            } else {
+                addExcluded(index, DISPOSITION_ROUND_ABORTED, holding);
+            }
+        }
+        OutcomeSummary.Builder summary =
+                OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED).setAbortReason(reason);
+        if (reason == ABORT_REASON_TARGET_NOT_MET) {
+            summary.setShortfallKw(round.getTargetKw() - solver.getTotalKw(attainable.members()))
+                    .setSearchLimited(attainable.isSearchLimited());
+        }
+        return outcome.build(summary, home.nowMillis());
+    }
+
+    private void addExcluded(int index, Disposition dispositionIfUnmet, BitSet members) {
+        if (!round.getPledges().isActive(index)) {
+            outcome.addInactive(index);
+        } else if (taken.get(index)) {
+            outcome.addTaken(index, listTakerIds(Objects.requireNonNull(claims.findByPledge(index))));
+        } else {
+            outcome.addUnmet(index, dispositionIfUnmet, solver, members);
+        }
+    }
+
+    /** The round names itself if its selection has a part of the resource. */
+    private List<String> listTakerIds(Claim claim) {
+        return selectedKw[claim.index] == 0
+                ? claim.getTakenBy()
+                : Stream.concat(claim.getTakenBy().stream(), Stream.of(round.getId()))
+                        .distinct()
+                        .limit(Holders.MAX_NAMED_ROUNDS)
+                        .toList();
+    }
+
+    private boolean exceedsLimit(int index, ToLongFunction<Claim> limitKw) {
+        return claims.findByPledge(index) instanceof Claim claim
+                && selectedKw[claim.index] + solver.getPledgedKw(index) > limitKw.applyAsLong(claim);
+    }
+}

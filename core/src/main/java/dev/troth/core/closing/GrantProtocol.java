@@ -1,0 +1,44 @@
+package dev.troth.core.closing;
+
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.round.HomeContext;
+import dev.troth.core.round.RoundActor;
+import dev.troth.core.round.RoundProtocol;
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.RoundEvent;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol of rules version 4: owners grant kW, the home selects the pledges, and probes show who is reachable. */
+public enum GrantProtocol implements RoundProtocol {
+    INSTANCE;
+
+    @Override
+    public @Nullable RoundEvent decideNextEvent(RoundActor round, HomeContext home) {
+        if (round.getOutcome() != null) {
+            return RoundProtocol.of(Rules.VERSION_3).decideNextEvent(round, home);
+        }
+        return home.nowMillis() < round.getDeadlineMillis()
+                ? EarlyGrants.decideNextEvent(round, home)
+                : ClosingEvaluation.decideNextEvent(round, home);
+    }
+
+    @Override
+    public Wait beginWait(RoundActor round, HomeContext home, PeerProbes probes) {
+        if (round.getOutcome() != null) {
+            return RoundProtocol.of(Rules.VERSION_3).beginWait(round, home, probes);
+        }
+        return round.isOpen() ? EarlyGrants.beginWait(round, home, probes) : ClosingWait.beginWait(round, home, probes);
+    }
+
+    @Override
+    public long getDueMillis(RoundActor round, Rules blockRules) {
+        return Math.min(round.getEvaluateAtMillis(), round.isOpen() ? round.getDeadlineMillis() : TimerQueue.NEVER);
+    }
+
+    @Override
+    public RoundEvent abortRound(RoundActor round, AbortReason reason, HomeContext home) {
+        return GrantOutcomes.abortRound(round, reason, home);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.troth.core.closing;
+
+import dev.troth.core.clearing.Solver;
+import dev.troth.core.round.AcceptedPledges;
+import dev.troth.core.round.HomeContext;
+import dev.troth.core.round.PledgeSets;
+import dev.troth.core.round.RoundActor;
+import java.nio.LongBuffer;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link Selector} of a round whose deadline has passed, and caches its results. Callers must not change a set. */
+final class Selections {
+    /** One evaluation has at most this many different inputs. */
+    private static final int MAX_CACHED_COUNT = 5;
+
+    private record Input(LongBuffer limitsKw, BitSet carrying) {}
+
+    private final Claims claims;
+    private final Solver solver;
+    private final Selector selector;
+    private final BitSet active;
+    /** In the order of their last use. */
+    private final SequencedMap<Input, Selector.Result> results = new LinkedHashMap<>(2, 0.75f, /* accessOrder= */ true);
+
+    private long @Nullable [] totalsKw;
+
+    Selections(RoundActor round, Claims claims) {
+        AcceptedPledges pledges = round.getPledges();
+        this.claims = claims;
+        solver = pledges.compileSolver(round.getTerms(), round.getRules());
+        selector = new Selector(
+                solver,
+                round.getTargetKw(),
+                claims.listAll().size(),
+                index -> claims.findByPledge(index) instanceof Claim claim ? claim.index : Selector.NO_CLAIM,
+                index -> pledges.parseOffer(index).getTerms().getPricePerMwh());
+        active = PledgeSets.select(pledges.size(), pledges::isActive);
+    }
+
+    Solver getSolver() {
+        return solver;
+    }
+
+    /** Returns the pledges that are neither withdrawn nor declined. */
+    BitSet getActive() {
+        return active;
+    }
+
+    void removePledge(int index) {
+        active.clear(index);
+        results.clear();
+        totalsKw = null;
+    }
+
+    /** Charges a cached result too, because the work of a block must not depend on when a replica last restarted. */
+    Selector.Result select(ToLongFunction<Claim> limitKw, BitSet carrying, HomeContext home) {
+        long[] limitsKw = listLimits(limitKw);
+        Selector.Result result = results.computeIfAbsent(
+                new Input(LongBuffer.wrap(limitsKw), PledgeSets.intersect(carrying, active)),
+                input -> selector.select(active, claimIndex -> limitsKw[claimIndex], input.carrying()));
+        if (results.size() > MAX_CACHED_COUNT) {
+            results.pollFirstEntry();
+        }
+        home.searchSteps().accept(result.stepCount());
+        return result;
+    }
+
+    /** Returns the pledges that some outcome may still commit. Those of one claim need not fit together. */
+    BitSet findPossible() {
+        List<Claim> all = claims.listAll();
+        return selector.solveFitting(active, claimIndex -> all.get(claimIndex).getAttainableKw());
+    }
+
+    /** Limits above a claim's total are equivalent, so they give one key. */
+    private long[] listLimits(ToLongFunction<Claim> limitKw) {
+        if (totalsKw == null) {
+            totalsKw = claims.sumPledges(active::get);
+        }
+        long[] limitsKw = totalsKw.clone();
+        for (Claim claim : claims.listAll()) {
+            limitsKw[claim.index] = Math.min(limitsKw[claim.index], limitKw.applyAsLong(claim));
+        }
+        return limitsKw;
+    }
+}

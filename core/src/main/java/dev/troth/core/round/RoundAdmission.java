@@ -1,0 +1,185 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
+
+import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.FlowWindows;
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.actor.RoundBudget;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.clearing.OfferMemory;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.view.CommandResult;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Offer;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundTerms;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a home takes a round or an offer, and accounts for their memory until the round settles. */
+public final class RoundAdmission {
+    /** A home may always have 1,024 undecided rounds, so that one peer without memory cannot stop the federation. */
+    private static final long MIN_UNDECIDED_BYTES = 512 << 10;
+
+    private final String organizationId;
+    private final EventLog log;
+    private final Streams streams;
+    private final RoundBudget budget;
+    /** The part of {@link #budget} that the unsettled rounds of each subject use. */
+    private final Map<String, Long> usedBytesByOpener = new HashMap<>();
+
+    private final OfferBudget offerBudget;
+    private long undecidedBytes;
+    private int peerCount = 1;
+
+    RoundAdmission(String organizationId, EventLog log, Streams streams, long maxRoundBytes, long maxOfferBytes) {
+        this.organizationId = organizationId;
+        this.log = log;
+        this.streams = streams;
+        budget = new RoundBudget(maxRoundBytes);
+        offerBudget = new OfferBudget(maxOfferBytes);
+    }
+
+    /**
+     * Returns why a new round is refused, or null.
+     *
+     * @param organizationIds the federation's members, ascending
+     */
+    @Nullable
+    CommandResult checkRound(Caller caller, RoundTerms terms, Audience audience, List<String> organizationIds) {
+        if (terms.getDeadlineMillis() <= log.getTimeMillis()) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "deadline=" + Instant.ofEpochMilli(terms.getDeadlineMillis()) + " must be after the current time "
+                            + Instant.ofEpochMilli(log.getTimeMillis()));
+        }
+
+        for (String memberId : terms.getAudienceList()) {
+            if (Collections.binarySearch(organizationIds, memberId) < 0) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
+            }
+        }
+        int homeCount = log.getRules().has(Feature.FEDERATION_ROUND_BUDGET) ? organizationIds.size() : 1;
+        if (!budget.hasCapacityFor(terms, homeCount)) {
+            return Refusals.refuse(
+                    ERROR_CODE_OVERLOADED,
+                    "the unsettled rounds of " + organizationId + " have reached " + budget.describeLimit(homeCount));
+        }
+        if (log.getRules().has(Feature.ROUND_BUDGET_RESERVE)
+                && budget.isReservedForOthers(
+                        terms, homeCount, usedBytesByOpener.getOrDefault(caller.getSubject(), 0L))) {
+            return Refusals.refuse(
+                    ERROR_CODE_OVERLOADED,
+                    "the unsettled rounds of subject=" + caller.getSubject() + " have reached their share of "
+                            + budget.describeLimit(homeCount));
+        }
+        String exhaustedId = undecidedBytes < MIN_UNDECIDED_BYTES ? null : findExhaustedMember(audience);
+        if (exhaustedId != null) {
+            return Refusals.refuse(
+                    ERROR_CODE_OVERLOADED,
+                    "the heap of " + exhaustedId + " admits no more rounds of " + organizationId
+                            + " now; retry after rounds have closed, or leave it out of the audience");
+        }
+        return null;
+    }
+
+    /** Returns whether the home has memory for {@code offer}, and charges it if so. */
+    boolean tryChargeOffer(RoundActor round, String ownerId, Offer offer) {
+        if (log.getRules().has(Feature.OFFER_BUDGET)) {
+            int charge = OfferMemory.computeCharge(offer);
+            if (!tryReserveMemory(round, ownerId, charge)) {
+                return false;
+            }
+            offerBudget.charge(round, ownerId, charge);
+        }
+        return true;
+    }
+
+    /** Counts an unsettled round that was loaded from the store. */
+    void addStoredRound(RoundActor round) {
+        budget.addRound(round.getTerms());
+        chargeOpener(round, 1);
+        offerBudget.addRound(round);
+        undecidedBytes += round.getOutcome() == null ? RoundBudget.estimateBytes(round.getTerms()) : 0;
+    }
+
+    /** Takes every event of a round. */
+    void updateCharges(RoundActor round, RoundEvent event) {
+        if (event.hasOpened()) {
+            budget.addRound(round.getTerms());
+            chargeOpener(round, 1);
+            chargeAudience(round, 1);
+        } else if (event.hasDecided()) {
+            chargeAudience(round, -1);
+        } else if (event.hasSettled()) {
+            budget.removeRound(round.getTerms());
+            chargeOpener(round, -1);
+            offerBudget.removeRound(round);
+        }
+    }
+
+    /** Returns the estimated peak memory of the unsettled rounds and their pledges. */
+    public long getChargedBytes() {
+        return budget.getUsedBytes() + offerBudget.getUsedBytes();
+    }
+
+    /** Call it before each block, with what the heap still allows the state to be charged. */
+    public void setOfferLimits(long remainingHeapBytes, int newPeerCount) {
+        offerBudget.setRemainingBlockBytes(remainingHeapBytes);
+        peerCount = newPeerCount;
+    }
+
+    /** Returns what the offers of {@code ownerId} may still be charged, which can be negative. */
+    public long getOfferHeadroomBytes(String ownerId) {
+        return offerBudget.getHeadroomBytes(ownerId);
+    }
+
+    /** A refusal is final, so an offer that flow control has admitted is accepted beyond the budget. */
+    private boolean tryReserveMemory(RoundActor round, String ownerId, int charge) {
+        if (ownerId.equals(organizationId) && log.getRules().has(Feature.FLOW_CONTROL)) {
+            return offerBudget.fitsRound(round, charge);
+        }
+        FlowWindows windows = streams.findFlowWindows(ownerId, log.getRules());
+        return windows == null
+                ? offerBudget.canAdmit(round, ownerId, charge)
+                : offerBudget.fitsRound(round, charge)
+                        && (getOfferHeadroomBytes(ownerId) > 0 || windows.tryAddExcessOffer(charge, peerCount));
+    }
+
+    /** Returns a member of {@code audience} whose window for announcements is full, or null. */
+    private @Nullable String findExhaustedMember(Audience audience) {
+        for (String memberId : audience.getOrganizationIds()) {
+            FlowWindows windows = streams.findFlowWindows(memberId, log.getRules());
+            if (windows != null && !windows.canSendAnnouncement()) {
+                return memberId;
+            }
+        }
+        return null;
+    }
+
+    /** Counts the round's announcements if {@code sign} is 1, and its outcomes if -1. */
+    private void chargeAudience(RoundActor round, int sign) {
+        long bytes = sign * RoundBudget.estimateBytes(round.getTerms());
+        undecidedBytes += bytes;
+        for (String memberId : round.getAudience().getOrganizationIds()) {
+            FlowWindows windows = streams.findFlowWindows(memberId, log.getRules());
+            if (windows != null) {
+                windows.addSentRoundBytes(bytes);
+            }
+        }
+    }
+
+    /** Adds the round to its opener's bytes if {@code sign} is 1, and removes it if -1. */
+    private void chargeOpener(RoundActor round, int sign) {
+        usedBytesByOpener.merge(
+                round.getOpenerSubject(), sign * RoundBudget.estimateBytes(round.getTerms()), Long::sum);
+        usedBytesByOpener.remove(round.getOpenerSubject(), 0L);
+    }
+}
