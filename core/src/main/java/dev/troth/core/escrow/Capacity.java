@@ -34,10 +34,10 @@ final class Capacity {
                 .getScheduleList()
                 .forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0, 0));
         usage = new UsageCache(schedule);
-        Map<Window, Long> kwMillisByPeriod = new TreeMap<>(Windows.BY_END);
-        prunedEnergy.forEach(energy -> kwMillisByPeriod.put(energy.getPeriod(), energy.getKwMillis()));
+        Map<Window, PeriodEnergy> prunedByPeriod = new TreeMap<>(Windows.BY_END);
+        prunedEnergy.forEach(energy -> prunedByPeriod.put(energy.getPeriod(), energy));
         layers = limits.listBudgetLayers().stream()
-                .map(budgets -> new EnergyBudgets(budgets, kwMillisByPeriod))
+                .map(budgets -> new EnergyBudgets(budgets, prunedByPeriod))
                 .toList()
                 .toArray(NO_BUDGETS);
     }
@@ -61,18 +61,20 @@ final class Capacity {
         }
     }
 
+    /** Notes that {@code kw} of a pruned commitment are declined. Their energy stays consumed. */
+    void declinePruned(Window window, long kw) {
+        for (EnergyBudgets budgets : layers) {
+            budgets.markDeclined(window, kw);
+        }
+    }
+
     /** Returns what pruned commitments have consumed of each budget, where that is not 0. */
     List<PeriodEnergy> listPrunedEnergy() {
-        Map<Window, Long> kwMillisByPeriod = new TreeMap<>(Windows.BY_END);
+        Map<Window, PeriodEnergy> prunedByPeriod = new TreeMap<>(Windows.BY_END);
         for (EnergyBudgets budgets : layers) {
-            budgets.collectPrunedEnergy(kwMillisByPeriod);
+            budgets.collectPrunedEnergy(prunedByPeriod);
         }
-        return kwMillisByPeriod.entrySet().stream()
-                .map(entry -> PeriodEnergy.newBuilder()
-                        .setPeriod(entry.getKey())
-                        .setKwMillis(entry.getValue())
-                        .build())
-                .toList();
+        return List.copyOf(prunedByPeriod.values());
     }
 
     /** Frees memory, and changes no answer. */

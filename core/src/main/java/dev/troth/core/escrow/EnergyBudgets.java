@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,23 +28,29 @@ final class EnergyBudgets {
     private final long[] endMillis;
     /** The part of each period's consumed energy whose commitments were pruned. */
     private final long[] prunedKwMillis;
+
+    /** The part of {@link #prunedKwMillis} that is known to be declined. */
+    private final long[] declinedKwMillis;
     /** The negated quotients, by the index of the period in place of a time. */
     private final UsageTree quotients = new UsageTree();
     /** For each period, one for each level. */
     private final long[] remainders;
 
     /** @param budgets in ascending order */
-    EnergyBudgets(List<EnergyBudget> budgets, Map<Window, Long> prunedKwMillisByPeriod) {
+    EnergyBudgets(List<EnergyBudget> budgets, Map<Window, PeriodEnergy> prunedByPeriod) {
         this.budgets = budgets;
         startMillis = new long[budgets.size()];
         endMillis = new long[budgets.size()];
         prunedKwMillis = new long[budgets.size()];
+        declinedKwMillis = new long[budgets.size()];
         remainders = new long[budgets.size() * LEVEL_COUNT];
         for (int index = 0; index < budgets.size(); index++) {
             Window period = budgets.get(index).getPeriod();
             startMillis[index] = period.getStartMillis();
             endMillis[index] = period.getEndMillis();
-            prunedKwMillis[index] = prunedKwMillisByPeriod.getOrDefault(period, 0L);
+            PeriodEnergy pruned = prunedByPeriod.getOrDefault(period, PeriodEnergy.getDefaultInstance());
+            prunedKwMillis[index] = pruned.getKwMillis();
+            declinedKwMillis[index] = pruned.getDeclinedKwMillis();
             long remaining = budgets.get(index).getEnergyKwh() * MILLIS_PER_HOUR - prunedKwMillis[index];
             long lengthMillis = getLengthMillis(index);
             quotients.add(index, index + 1L, -Math.floorDiv(remaining, lengthMillis), 0, 0);
@@ -80,11 +87,27 @@ final class EnergyBudgets {
         }
     }
 
+    /** Notes that {@code kw} of a pruned commitment are declined. It takes {@link #countPeriods} steps. */
+    void markDeclined(Window window, long kw) {
+        int last = findLast(window);
+        for (int index = findFirst(window); index <= last; index++) {
+            declinedKwMillis[index] = Math.min(
+                    prunedKwMillis[index], addEnergy(declinedKwMillis[index], kw, getOverlapMillis(index, window)));
+        }
+    }
+
     /** Adds the periods that have pruned energy. */
-    void collectPrunedEnergy(Map<Window, Long> kwMillisByPeriod) {
+    void collectPrunedEnergy(Map<Window, PeriodEnergy> prunedByPeriod) {
         for (int index = 0; index < budgets.size(); index++) {
             if (prunedKwMillis[index] != 0) {
-                kwMillisByPeriod.put(budgets.get(index).getPeriod(), prunedKwMillis[index]);
+                Window period = budgets.get(index).getPeriod();
+                prunedByPeriod.put(
+                        period,
+                        PeriodEnergy.newBuilder()
+                                .setPeriod(period)
+                                .setKwMillis(prunedKwMillis[index])
+                                .setDeclinedKwMillis(declinedKwMillis[index])
+                                .build());
             }
         }
     }

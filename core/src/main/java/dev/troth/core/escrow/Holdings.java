@@ -153,6 +153,9 @@ final class Holdings {
                     .setDeclinedKw(event.getRecordsDeclines() ? reservation.declinedKw : 0)
                     .build());
             capacity.pruneCommitment(window, reservation.committedKw);
+            if (event.getBudgetsRecordDeclines()) {
+                capacity.declinePruned(window, reservation.declinedKw);
+            }
             removeCommitment(reservation);
         }
         pruning.applyEvent(event);

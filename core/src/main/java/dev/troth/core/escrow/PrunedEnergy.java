@@ -1,5 +1,7 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.EnergyTotal;
 import dev.troth.proto.PeriodEnergy;
@@ -26,15 +28,15 @@ import org.jspecify.annotations.Nullable;
 record PrunedEnergy(List<PeriodEnergy> periods, @Nullable String problem) {
     static final PrunedEnergy NONE = new PrunedEnergy(List.of(), null);
 
-    static PrunedEnergy compute(ResourceActor resource, ResourceLimits limits, EnergyHistory history) {
+    static PrunedEnergy compute(ResourceActor resource, ResourceLimits limits, EnergyHistory history, Rules rules) {
         Holdings holdings = resource.getHoldings();
         long prunedUntilMillis = holdings.getPruning().getPrunedUntilMillis();
         long recordedFromMillis = Math.max(
                 holdings.getPruning().getDiscardedUntilMillis(), EnergyHistory.getStartMillis(prunedUntilMillis));
-        Map<Window, Long> kwMillisByPart = mapCurrentEnergy(holdings);
+        Map<Window, PeriodEnergy> energyByPart = mapCurrentEnergy(holdings);
         List<Window> periods = listAffectedPeriods(holdings, limits);
         List<Window> newPeriods = periods.stream()
-                .filter(period -> !kwMillisByPart.containsKey(clipPeriod(holdings, period)))
+                .filter(period -> !energyByPart.containsKey(clipPeriod(holdings, period)))
                 .sorted(Comparator.comparingLong(Window::getStartMillis))
                 .toList();
         if (!newPeriods.isEmpty()) {
@@ -51,15 +53,20 @@ record PrunedEnergy(List<PeriodEnergy> periods, @Nullable String problem) {
                         return new PrunedEnergy(List.of(), describeDivided(period, total.getWindow()));
                     }
                 }
-                kwMillisByPart.put(clipPeriod(holdings, period), sumEnergy(totals, period, EnergyTotal::getKwMillis));
+                PeriodEnergy.Builder energy =
+                        PeriodEnergy.newBuilder().setKwMillis(sumEnergy(totals, period, EnergyTotal::getKwMillis));
+                if (rules.has(Feature.DECLINED_BUDGET_ENERGY)) {
+                    energy.setDeclinedKwMillis(sumEnergy(totals, period, EnergyTotal::getDeclinedKwMillis));
+                }
+                energyByPart.put(clipPeriod(holdings, period), energy.build());
             }
         }
         return new PrunedEnergy(
                 periods.stream()
-                        .map(period -> PeriodEnergy.newBuilder()
-                                .setPeriod(period)
-                                .setKwMillis(Objects.requireNonNull(kwMillisByPart.get(clipPeriod(holdings, period))))
-                                .build())
+                        .map(period ->
+                                Objects.requireNonNull(energyByPart.get(clipPeriod(holdings, period))).toBuilder()
+                                        .setPeriod(period)
+                                        .build())
                         .filter(energy -> energy.getKwMillis() != 0)
                         .toList(),
                 null);
@@ -101,8 +108,12 @@ record PrunedEnergy(List<PeriodEnergy> periods, @Nullable String problem) {
         List<EnergyTotal> exactTotals = listOverlapping(totalsByEnd, period).stream()
                 .filter(total -> isExact(total, period))
                 .toList();
-        return energy.toBuilder()
-                .setKwMillis(energy.getKwMillis() - sumEnergy(exactTotals, period, EnergyTotal::getDeclinedKwMillis))
+        // Both are lower bounds: the history lacks divided totals, and the budget lacks what rules version 3 pruned.
+        long declinedKwMillis = Math.max(
+                energy.getDeclinedKwMillis(), sumEnergy(exactTotals, period, EnergyTotal::getDeclinedKwMillis));
+        return PeriodEnergy.newBuilder()
+                .setPeriod(period)
+                .setKwMillis(energy.getKwMillis() - declinedKwMillis)
                 .build();
     }
 
@@ -139,14 +150,12 @@ record PrunedEnergy(List<PeriodEnergy> periods, @Nullable String problem) {
     }
 
     /** Returns the energy in the pruned part of each current budget. It is exact wherever the period starts. */
-    private static Map<Window, Long> mapCurrentEnergy(Holdings holdings) {
-        Map<Window, Long> byPeriod = new TreeMap<>(Windows.BY_END);
-        holdings.getCapacity()
-                .listPrunedEnergy()
-                .forEach(energy -> byPeriod.put(energy.getPeriod(), energy.getKwMillis()));
-        Map<Window, Long> byPart = new TreeMap<>(Windows.BY_END);
+    private static Map<Window, PeriodEnergy> mapCurrentEnergy(Holdings holdings) {
+        Map<Window, PeriodEnergy> byPeriod = new TreeMap<>(Windows.BY_END);
+        holdings.getCapacity().listPrunedEnergy().forEach(energy -> byPeriod.put(energy.getPeriod(), energy));
+        Map<Window, PeriodEnergy> byPart = new TreeMap<>(Windows.BY_END);
         for (Window period : listAffectedPeriods(holdings, holdings.getLimits())) {
-            byPart.put(clipPeriod(holdings, period), byPeriod.getOrDefault(period, 0L));
+            byPart.put(clipPeriod(holdings, period), byPeriod.getOrDefault(period, PeriodEnergy.getDefaultInstance()));
         }
         return byPart;
     }

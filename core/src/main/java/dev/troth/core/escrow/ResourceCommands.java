@@ -75,7 +75,7 @@ final class ResourceCommands {
         }
         if (resource != null) {
             PrunedEnergy pruned = block.rules().has(Feature.LOGGED_PRUNING)
-                    ? PrunedEnergy.compute(resource, limits, resources.getHistory())
+                    ? PrunedEnergy.compute(resource, limits, resources.getHistory(), block.rules())
                     : PrunedEnergy.NONE;
             refusal = isUnchanged ? null : checkHoldings(resource, limits, pruned, block);
             put.addAllPrunedEnergy(pruned.periods());

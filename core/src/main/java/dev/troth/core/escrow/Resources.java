@@ -143,7 +143,7 @@ public final class Resources {
                 && pledge.isDeclined()
                 && pledge.isCommitted()
                 && rules.has(Feature.CHECKED_BUDGET_CHANGES)) {
-            declineIfPruned(resource, pledge.getWindow(), pledge.getCommittedKw());
+            declineIfPruned(resource, pledge.getWindow(), pledge.getCommittedKw(), rules);
         }
         return changesHoldings;
     }
@@ -171,7 +171,7 @@ public final class Resources {
     }
 
     /** The history lacks the commitments that rules version 1 may have discarded. */
-    private void declineIfPruned(ResourceActor resource, Window window, long kw) {
+    private void declineIfPruned(ResourceActor resource, Window window, long kw, Rules rules) {
         PruningState pruning = resource.getHoldings().getPruning();
         if (resource.getHoldings().getReservations().find(window) == null
                 && window.getEndMillis() > pruning.getDiscardedUntilMillis()) {
@@ -182,6 +182,9 @@ public final class Resources {
                             .setDeclinedKw(kw)
                             .build()),
                     pruning.getPrunedUntilMillis());
+            if (rules.has(Feature.DECLINED_BUDGET_ENERGY)) {
+                resource.declinePruned(window, kw);
+            }
         }
     }
 

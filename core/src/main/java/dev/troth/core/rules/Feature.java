@@ -137,6 +137,8 @@ public enum Feature {
     CHECKED_PUT_REPEATS(3),
     /** A put tests exactly the budgets that it adds or lowers, against all energy of their periods that is not declined. */
     CHECKED_BUDGET_CHANGES(3),
+    /** Each budget in force records which part of its pruned energy is declined, wherever its period starts. */
+    DECLINED_BUDGET_ENERGY(4),
     /** Lock requests for disjoint windows compete only in a budget period that may lack the energy for all of them. */
     SCARCE_ENERGY_CONFLICTS(3),
     /** A budget whose consumed energy version 1 may have discarded counts as overdrawn, for new locks and in views. */

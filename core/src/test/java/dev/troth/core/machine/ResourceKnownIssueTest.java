@@ -21,7 +21,7 @@ import dev.troth.proto.Window;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Open faults of puts under the newest rules. Each test passes only while its fault exists. */
+/** Earlier rules pruned commitments without recording their declines. Each test passes only while that affects a put. */
 @Tag("known-issue")
 class ResourceKnownIssueTest extends ResourceScenario {
     private static final long MINUTE = 60_000;
@@ -37,14 +37,15 @@ class ResourceKnownIssueTest extends ResourceScenario {
         commitPower(createWindow(1, 2), 40);
         declineFirstPledge();
         federation.runUntil(START + 3 * HOUR);
-        activateNewestRules();
+        activateRules(Rules.VERSION_3);
+        activateRules(Rules.VERSION_4);
 
         assertBudgetIsRefused(DAY, 39);
     }
 
     @Test
-    void countsDeclinedEnergyInADividedQuarterHourOfVaryingPower() {
-        activateNewestRules();
+    void countsDeclinedEnergyThatVersion3PrunedInADividedQuarterHour() {
+        activateRules(Rules.VERSION_3);
         Window period = createWindowAtOffsets(HOUR + 6 * MINUTE, 24 * HOUR);
         putAccepted(ADMIN, createTerms(createBudget(period, 100)));
         commitPower(createWindowAtOffsets(HOUR + 9 * MINUTE, HOUR + 12 * MINUTE), 40);
@@ -52,6 +53,7 @@ class ResourceKnownIssueTest extends ResourceScenario {
         declineFirstPledge();
         federation.runUntil(START + 3 * HOUR);
 
+        activateRules(Rules.VERSION_4);
         assertBudgetIsRefused(period, 1);
     }
 
@@ -69,8 +71,8 @@ class ResourceKnownIssueTest extends ResourceScenario {
                 .isEmpty();
     }
 
-    private void activateNewestRules() {
-        federation.getOrganization("east").rules = Rules.NEWEST;
+    private void activateRules(Rules rules) {
+        federation.getOrganization("east").rules = rules;
         federation.storeCheckpoints();
     }
 }
