@@ -47,6 +47,7 @@ final class AgreementChecker {
                     .forEach(participation -> checkParticipation(organization.id, participation));
             organization.escrow.pledgesByName.entrySet().parallelStream()
                     .forEach(entry -> checkLocalPledge(organization.id, entry.getKey(), entry.getValue()));
+            organization.escrow.streamGrants().forEach(grant -> checkGrant(organization.id, grant));
         }
     }
 
@@ -220,6 +221,13 @@ final class AgreementChecker {
                     Terms.describe(participation.outcome),
                     round.id,
                     Terms.describe(round.outcome));
+        }
+    }
+
+    private void checkGrant(String organizationId, LocalClaim grant) {
+        Participation participation = federation.findParticipation(organizationId, grant.roundId);
+        if (participation != null && participation.outcome != null) {
+            violations.add(NO_LEAKED_HOLD, "%s remains after the outcome", grant);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.troth.ledger.stream.Batches;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.GrantRequest;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.Slice;
@@ -16,16 +17,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The block that holds the event under check. It parses the block's messages only if a check asks for them. */
 final class BlockContext {
     /** {@code peerId} is the sender of a received message, and the receiver of a sent one. */
-    record Message(String peerId, StreamMessage body) {}
+    record Message(String peerId, long sequence, StreamMessage body) {}
 
-    private record Batch(String peerId, List<ByteString> messages) {}
+    private record Batch(String peerId, long firstSequence, List<ByteString> messages) {}
 
     private record Instruction(String roundId, StreamMessage.KindCase kind, int number) {}
+
+    private record Request(String roundId, GrantRequest body) {}
 
     private final BlockHeader header;
     private final List<Batch> receivedBatches = new ArrayList<>();
@@ -33,6 +37,8 @@ final class BlockContext {
     private @Nullable List<Message> received;
     private @Nullable List<Message> sent;
     private @Nullable Set<Instruction> instructions;
+    private @Nullable Set<Request> requests;
+    private @Nullable Set<String> decidedRoundIds;
 
     /** Advances {@code receivedCounts}, the cursor of each sender's stream, past the messages that the block delivers. */
     BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts)
@@ -45,7 +51,8 @@ final class BlockContext {
             }
         }
         for (OutgoingBatch outgoing : block.getOutgoingList()) {
-            sentBatches.add(new Batch(outgoing.getReceiver(), Batches.getMessages(outgoing.getBatch())));
+            sentBatches.add(new Batch(
+                    outgoing.getReceiver(), outgoing.getFirstSequence(), Batches.getMessages(outgoing.getBatch())));
             if (outgoing.getReceiver().equals(header.getOrganizationId())) {
                 receivedBatches.add(sentBatches.getLast());
             }
@@ -90,12 +97,35 @@ final class BlockContext {
             for (Message message : listReceived()) {
                 StreamMessage body = message.body();
                 for (int number : listInstructedNumbers(body)) {
-                    instructions.add(new Instruction(
-                            Identifiers.join(message.peerId(), body.getRoundName()), body.getKindCase(), number));
+                    instructions.add(new Instruction(getPeerRoundId(message), body.getKindCase(), number));
                 }
             }
         }
         return instructions.contains(new Instruction(pledge.roundId, kind, pledge.number));
+    }
+
+    boolean deliversRequest(String roundId, GrantRequest request) throws InvalidProtocolBufferException {
+        if (requests == null) {
+            requests = listReceived().stream()
+                    .flatMap(message -> message.body().getGrantRequests().getRequestsList().stream()
+                            .map(body -> new Request(getPeerRoundId(message), body)))
+                    .collect(Collectors.toSet());
+        }
+        return requests.contains(new Request(roundId, request));
+    }
+
+    boolean deliversOutcome(String roundId) throws InvalidProtocolBufferException {
+        if (decidedRoundIds == null) {
+            decidedRoundIds = listReceived().stream()
+                    .filter(message -> message.body().hasOutcome())
+                    .map(BlockContext::getPeerRoundId)
+                    .collect(Collectors.toSet());
+        }
+        return decidedRoundIds.contains(roundId);
+    }
+
+    private static String getPeerRoundId(Message message) {
+        return Identifiers.join(message.peerId(), message.body().getRoundName());
     }
 
     private void addSlice(Slice slice, Map<String, Long> receivedCounts) {
@@ -104,7 +134,8 @@ final class BlockContext {
             sequence += batch.getMessageSizesCount();
             if (sequence > receivedCounts.getOrDefault(slice.getSender(), 0L)) {
                 receivedCounts.put(slice.getSender(), sequence);
-                receivedBatches.add(new Batch(slice.getSender(), Batches.getMessages(batch)));
+                receivedBatches.add(new Batch(
+                        slice.getSender(), sequence - batch.getMessageSizesCount(), Batches.getMessages(batch)));
             }
         }
     }
@@ -112,9 +143,10 @@ final class BlockContext {
     private List<Message> parseBatches(List<Batch> batches, boolean ownMessages) throws InvalidProtocolBufferException {
         List<Message> messages = new ArrayList<>();
         for (Batch batch : batches) {
+            long sequence = batch.firstSequence();
             for (ByteString bytes : batch.messages()) {
                 try {
-                    messages.add(new Message(batch.peerId(), StreamMessage.parseFrom(bytes)));
+                    messages.add(new Message(batch.peerId(), sequence++, StreamMessage.parseFrom(bytes)));
                 } catch (InvalidProtocolBufferException exception) {
                     // A peer's InvalidMessage event is a violation unless that peer is a faulty one.
                     if (ownMessages || batch.peerId().equals(header.getOrganizationId())) {

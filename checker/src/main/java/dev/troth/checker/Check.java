@@ -8,7 +8,7 @@ public enum Check {
     DURABILITY,
     /** Exactly the committed pledges of finalized rounds have effects, with the committed amounts. */
     EFFECTS_MATCH_OUTCOME,
-    /** Committed, held and locked power never exceeds a resource's capacity. */
+    /** Committed, held, locked and granted power never exceeds a resource's capacity. */
     NO_DOUBLE_COUNT,
     /** An acknowledged pledge is in its round's outcome, and the deadline alone separates timely from late. */
     ACKNOWLEDGED_IS_COUNTED,
@@ -28,7 +28,7 @@ public enum Check {
     DEFERRED_EFFECTS,
     /** A capped round calls amounts that the pledges allow, in merit order, and no more than it needs. */
     CAP,
-    /** Committed, held and locked energy never exceeds a budget. */
+    /** Committed, held, locked and granted energy never exceeds a budget. */
     ENERGY,
     /** An agent's terms stay within those that an admin has set. */
     CEILING,
@@ -38,8 +38,11 @@ public enum Check {
     LIVENESS,
     /** A round finalizes or precommits only on recent answers, and every request for one is answered at once. */
     FRESH_CONFIRMATION,
-    /** Before its deadline, a round only asks each organization once, asks idle shared pledges, and releases locks. */
+    /** Before its deadline, a round takes no step of closing, apart from requests in the last second. */
     EARLY_REQUESTS,
+    /** Grant requests and reports are consistent, and each side logs exactly what it sent and received. */
+    GRANTS,
+
     /** A round is settled only when every effect is known to be issued or cancelled. */
     SETTLEMENT,
     /** Nothing is decided or issued for a window that has ended, and nothing expires earlier. */

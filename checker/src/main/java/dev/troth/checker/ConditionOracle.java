@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -62,6 +63,20 @@ final class ConditionOracle {
             }
         }
         return members.indexes;
+    }
+
+    /** Returns a test for whether the condition of a pledge outside {@code others} would hold if it alone joined them. */
+    IntPredicate matchHoldingBeside(BitSet others) {
+        if (!hasConditions) {
+            return _ -> true;
+        }
+        Members members = new Members(others, this::getOfferedKw);
+        return index -> {
+            members.update(index, 1);
+            boolean holds = members.satisfies(offers.get(index).getTerms().getCondition());
+            members.update(index, -1);
+            return holds;
+        };
     }
 
     long getTotalKw(BitSet members) {

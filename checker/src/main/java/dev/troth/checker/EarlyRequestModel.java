@@ -31,6 +31,7 @@ final class EarlyRequestModel {
                     GRACE_RESTARTED,
                     GRACE_ELAPSED,
                     PARKED,
+                    READINESS_CHANGED,
                     PRECOMMITTED,
                     CONFIRMATION_REQUESTED,
                     CONFIRMATION_TIMED_OUT -> {

@@ -6,8 +6,10 @@ import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
 import static dev.troth.checker.Check.ENERGY;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
+import static dev.troth.checker.Check.GRANTS;
 import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 import static dev.troth.checker.Check.NO_DOUBLE_COUNT;
+import static dev.troth.checker.Check.RULES_VERSION;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
@@ -27,10 +29,13 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Follows the logs of one organization's resources, and checks the escrow rules after each event. */
 final class EscrowModel {
     final Map<String, LocalPledge> pledgesByName = new HashMap<>();
+
+    final GrantModel grants;
 
     private final String organizationId;
     private final Map<String, Participation> participations;
@@ -44,6 +49,7 @@ final class EscrowModel {
             EffectModel effects,
             Violations violations) {
         this.effects = effects;
+        this.grants = new GrantModel(violations);
         this.organizationId = organizationId;
         this.participations = participations;
         this.violations = violations;
@@ -63,9 +69,14 @@ final class EscrowModel {
             case RESOURCE_STATE ->
                 resources.computeIfAbsent(resourceId, ResourceModel::new).discardedUntilMillis =
                         event.getResourceState().getPrunedUntilMillis();
+            case GRANT_REQUESTED, GRANT_REPORTED, GRANT_ENDED -> applyGrantEvent(resourceId, event, block);
             case RESOURCE_PUT_REFUSED, NOTICE_ISSUED, PLEDGE_STATE, COMMITMENTS_PRUNED, KIND_NOT_SET -> {}
             default -> applyToExistingPledge(resourceId, event, block);
         }
+    }
+
+    Stream<LocalClaim> streamGrants() {
+        return resources.values().stream().flatMap(resource -> resource.grants.stream());
     }
 
     private void applyPut(ResourceModel resource, ResourcePut put, BlockContext block) {
@@ -83,9 +94,37 @@ final class EscrowModel {
                 .setStartMillis(block.getTimeMillis())
                 .setEndMillis(Long.MAX_VALUE)
                 .build();
-        resource.declined.forEach(pledge -> resource.claim(pledge.window, -pledge.claimedKw));
-        checkLimits(resource, future, "a change of terms");
-        resource.declined.forEach(pledge -> resource.claim(pledge.window, pledge.claimedKw));
+        checkLimitsWithoutDeclined(resource, future, "a change of terms");
+    }
+
+    private void checkLimitsWithoutDeclined(ResourceModel resource, Window window, String cause) {
+        resource.claimDeclined(-1);
+        checkLimits(resource, window, cause);
+        resource.claimDeclined(1);
+    }
+
+    private void applyGrantEvent(String resourceId, EscrowEvent event, BlockContext block)
+            throws InvalidProtocolBufferException {
+        LocalClaim claim =
+                resources.computeIfAbsent(resourceId, ResourceModel::new).claims.get(event.getRoundId());
+        if (claim == null) {
+            violations.add(
+                    GRANTS,
+                    "%s logged %s for %s, which has no claim of version 4 on it",
+                    resourceId,
+                    event.getKindCase(),
+                    event.getRoundId());
+            return;
+        }
+        long previousKw = claim.grantedKw;
+        switch (event.getKindCase()) {
+            case GRANT_REQUESTED -> grants.applyRequested(claim, event.getGrantRequested(), block);
+            case GRANT_REPORTED -> grants.applyReported(claim, event.getGrantReported());
+            default -> grants.applyEnded(claim, event.getGrantEnded(), block);
+        }
+        if (claim.grantedKw > previousKw) {
+            checkLimits(claim.resource, claim.window, "a grant to " + claim.roundId);
+        }
     }
 
     private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block)
@@ -157,9 +196,14 @@ final class EscrowModel {
                 beginChange(event.getPledgeName(), pledge.predecessor);
             }
         }
+        Participation round = participations.get(pledge.roundId);
         if (!pledge.shared) {
             long replacedKw = pledge.predecessor == null ? 0 : pledge.predecessor.kw;
             claim(event.getPledgeName(), pledge, Math.max(0, pledge.kw - replacedKw));
+        } else if (round != null && round.version.includesVersion4()) {
+            pledge.claim = pledge.resource.claims.computeIfAbsent(
+                    pledge.roundId, roundId -> new LocalClaim(roundId, pledge.resource, pledge.window));
+            pledge.claim.pledges.add(pledge);
         }
     }
 
@@ -184,6 +228,9 @@ final class EscrowModel {
         }
         pledge.status = PLEDGE_STATUS_ACCEPTED;
         pledge.number = answer.getNumber();
+        if (pledge.claim != null && pledge.isCancelled()) {
+            grants.applyDecline(pledge.claim, pledge);
+        }
         if (pledge.predecessor != null) {
             // A declined predecessor keeps its claim.
             pledge.setClaimedKw(pledge.shared ? 0 : Math.max(0, pledge.kw - pledge.predecessor.claimedKw));
@@ -207,6 +254,7 @@ final class EscrowModel {
             violations.add(EXACTLY_ONCE, "%s withdrew a pledge that is %s", getId(name), pledge.status);
         }
         pledge.status = PLEDGE_STATUS_WITHDRAWN;
+        pledge.resource.lockRequests.remove(pledge);
         pledge.setLocked(false);
         if (!pledge.isCancelled()) {
             pledge.setClaimedKw(0);
@@ -216,6 +264,9 @@ final class EscrowModel {
     private void applyLockChanged(String name, LocalPledge pledge, LockChanged change, BlockContext block)
             throws InvalidProtocolBufferException {
         LockState state = change.getState();
+        if (pledge.claim != null) {
+            violations.add(RULES_VERSION, "%s has a lock in a version 4 round", getId(name));
+        }
         if (pledge.isCancelled()) {
             if (state != LockState.LOCK_STATE_UNLOCKED) {
                 violations.add(DECLINES, "the lock of declined pledge %s became %s", getId(name), state);
@@ -252,6 +303,7 @@ final class EscrowModel {
             }
         }
         if (pledge.shared) {
+            pledge.resource.lockRequests.add(pledge);
             pledge.setLocked(locked);
             claim(name, pledge, locked ? pledge.kw : 0);
         }
@@ -270,6 +322,11 @@ final class EscrowModel {
                 pledge.isCancelled() && !pledge.shared && pledge.predecessor != null && pledge.predecessor.isCancelled()
                         ? Math.min(pledge.kw, pledge.claimedKw + pledge.predecessor.claimedKw)
                         : pledge.claimedKw;
+        LocalClaim grant = pledge.claim;
+        if (grant != null) {
+            escrowKw = grant.committableKw;
+            grant.committableKw = Math.max(0, escrowKw - pledge.committedKw);
+        }
         if (pledge.committedKw > escrowKw) {
             violations.add(
                     NO_DOUBLE_COUNT,
@@ -287,7 +344,14 @@ final class EscrowModel {
                     pledge.kw);
         }
         pledge.setLocked(false);
-        if (!pledge.isCancelled()) {
+        pledge.resource.lockRequests.remove(pledge);
+        if (grant != null) {
+            pledge.setClaimedKw(pledge.committedKw);
+            // The grant fitted, but a put may have removed the capacity of its declined part.
+            if (pledge.isCommitted() && !pledge.isCancelled() && pledge.resource.declinedClaims.contains(grant)) {
+                checkLimitsWithoutDeclined(pledge.resource, pledge.window, name);
+            }
+        } else if (!pledge.isCancelled()) {
             claim(name, pledge, pledge.committedKw);
         }
         effects.applyResolved(pledge);
@@ -295,6 +359,10 @@ final class EscrowModel {
 
     /** A decline before the outcome turns a hold or a lock into a commitment, which nothing releases. */
     private void applyDecline(LocalPledge pledge) {
+        pledge.declinedBeforeOutcome = !pledge.isResolved();
+        if (pledge.claim != null && pledge.declinedBeforeOutcome && pledge.status == PLEDGE_STATUS_ACCEPTED) {
+            grants.applyDecline(pledge.claim, pledge);
+        }
         pledge.resource.declined.add(pledge);
         pledge.setLocked(false);
     }

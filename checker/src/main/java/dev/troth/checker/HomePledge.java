@@ -4,6 +4,7 @@ import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Vote;
 import dev.troth.protocol.Identifiers;
+import org.jspecify.annotations.Nullable;
 
 /** An accepted pledge as the log of its round's home shows it. */
 final class HomePledge {
@@ -12,6 +13,11 @@ final class HomePledge {
     final int number;
     final long fingerprint;
     final boolean shared;
+    final long kw;
+
+    /** Of a shared pledge in an undecided version 4 round. */
+    @Nullable
+    HomeClaim claim;
     /** What the pledge adds to the round's total. */
     final long countedKw;
 
@@ -47,6 +53,7 @@ final class HomePledge {
         this.number = number;
         this.fingerprint = Terms.getFingerprint(offer.getTerms());
         this.shared = Terms.isShared(offer.getTerms());
+        this.kw = offer.getTerms().getKw();
         this.countedKw = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(product))
                 ? offer.getTerms().getKw()
                 : 0;

@@ -34,6 +34,11 @@ final class LocalPledge {
     /** A withdrawal or a replacement awaits the home's answer. */
     boolean changePending;
 
+    /** Of a shared pledge in a version 4 round. */
+    @Nullable
+    LocalClaim claim;
+
+    boolean declinedBeforeOutcome;
     boolean changeRefused;
     boolean locked;
     boolean precommitted;

@@ -16,6 +16,7 @@ import dev.troth.proto.Confirm;
 import dev.troth.proto.Confirmed;
 import dev.troth.proto.Event;
 import dev.troth.proto.Notice;
+import dev.troth.proto.ProbeAnswer;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
@@ -104,6 +105,11 @@ final class MessageChecker {
 
     private void expectReply(Message message) {
         StreamMessage body = message.body();
+        if (body.hasProbe() && block.getVersion().includesVersion4() && !organization.isFaulty(message.peerId())) {
+            ProbeAnswer.Builder reply = ProbeAnswer.newBuilder()
+                    .setRequestTimeMillis(body.getProbe().getTimeMillis());
+            expect(message.peerId(), StreamMessage.newBuilder().setProbeAnswer(reply));
+        }
         if (!body.hasPrepare() && !body.hasConfirm() && !body.hasActivate()) {
             return;
         }
@@ -134,17 +140,17 @@ final class MessageChecker {
     }
 
     private void expect(String peerId, String roundId, StreamMessage.Builder body) {
-        expectedCounts.merge(
-                new Expected(
-                        peerId, body.setRoundName(Identifiers.getName(roundId)).build()),
-                1,
-                Integer::sum);
+        expect(peerId, body.setRoundName(Identifiers.getName(roundId)));
+    }
+
+    private void expect(String peerId, StreamMessage.Builder body) {
+        expectedCounts.merge(new Expected(peerId, body.build()), 1, Integer::sum);
     }
 
     private void checkSent(String roundId, Message message) {
         StreamMessage body = message.body();
         switch (body.getKindCase()) {
-            case CONFIRM, CONFIRMED, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
+            case CONFIRM, CONFIRMED, PROBE_ANSWER, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
             case VOTES -> {
                 NavigableSet<Long> unanswered = prepareMillisByRound.get(roundId);
                 if (unanswered != null) {
@@ -225,7 +231,7 @@ final class MessageChecker {
 
     private static boolean isToHome(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
+            case OFFER, WITHDRAW, VOTES, GRANT_REPORTS, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
             default -> false;
         };
     }

@@ -32,6 +32,7 @@ final class OrganizationModel {
     final Map<String, Participation> participations = new HashMap<>();
     final EscrowModel escrow;
     final EffectModel effects;
+    final HomeModel home;
 
     private final Set<String> faultyIds;
     private final Violations violations;
@@ -39,20 +40,20 @@ final class OrganizationModel {
     private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
     private final Map<String, Long> receivedCountsBySender = new HashMap<>();
-    private final Map<String, Long> lastHeardMillis = new HashMap<>();
     private final Set<RoundModel> changedRounds = new HashSet<>();
 
     OrganizationModel(String id, Set<String> faultyIds, Violations violations) {
         this.id = id;
         this.faultyIds = faultyIds;
         this.violations = violations;
+        this.home = new HomeModel(id, violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(id, participations, effects, violations);
     }
 
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
         BlockContext context = new BlockContext(header, block, receivedCountsBySender);
-        context.listSenderIds().forEach(senderId -> lastHeardMillis.put(senderId, header.getTimeMillis()));
+        home.beginBlock(context);
         List<Event> events = BlockEvents.fromArchive(block).list();
         for (Event event : events) {
             checkEventSequence(event);
@@ -75,6 +76,15 @@ final class OrganizationModel {
             effects.endBlock(context);
             new MessageChecker(this, context, violations).check(events);
         }
+        if (context.getVersion().includesVersion4()) {
+            escrow.grants.endBlock();
+            home.probes.endBlock(context);
+            new GrantMessageChecker(id, context, violations).check(events);
+        }
+    }
+
+    boolean isFaulty(String organizationId) {
+        return faultyIds.contains(organizationId);
     }
 
     private void checkEventSequence(Event event) {
@@ -124,7 +134,7 @@ final class OrganizationModel {
         if (event.hasOpened() && round != null) {
             violations.add(EXACTLY_ONCE, "round %s was opened twice", roundId);
         } else if (event.hasOpened()) {
-            round = new RoundModel(roundId, event.getOpened(), lastHeardMillis, violations);
+            round = new RoundModel(roundId, event.getOpened(), home, violations);
             homeRounds.put(roundId, round);
             checkVersion(roundId, round.version, block);
         }
@@ -144,6 +154,7 @@ final class OrganizationModel {
             case OFFER_ANSWERED,
                     WITHDRAW_ANSWERED,
                     VOTES_RECEIVED,
+                    GRANTS_REPORTED,
                     APPLIED,
                     EFFECT_REPORTED,
                     CONFIRMED,

@@ -6,6 +6,7 @@ import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
 
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
@@ -15,20 +16,18 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
-import dev.troth.proto.Vote;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
-/** Judges one round's decision, given the pledges and votes that its home had logged. */
+/** Judges one round's decision, given the pledges, votes and grants that its home had logged. */
 final class OutcomeChecker {
     private final RoundModel round;
     private final RoundTerms terms;
     private final RoundSolver solver;
     private final List<Offer> offers;
     private final ConditionOracle oracle;
+    private final SelectionChecker selectionChecker;
     private final Violations violations;
 
     OutcomeChecker(RoundModel round, Violations violations) {
@@ -37,6 +36,9 @@ final class OutcomeChecker {
         this.solver = round.getSolver();
         this.offers = solver.offers;
         this.oracle = solver.conditions;
+        this.selectionChecker = round.closing == null
+                ? new VoteSelectionChecker(round, violations)
+                : new GrantSelectionChecker(round, round.closing, violations);
         this.violations = violations;
     }
 
@@ -46,16 +48,9 @@ final class OutcomeChecker {
         if (timeMillis < terms.getDeadlineMillis() && !cancelled) {
             violations.add(ONE_OUTCOME, "round %s was decided before its deadline, at %d", round.id, timeMillis);
         }
-        if (!cancelled && summary.getAbortReason() != AbortReason.ABORT_REASON_EXPIRED) {
-            checkRetries();
-        }
         if (summary.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED) {
             if (round.isTooLateToFinalize(timeMillis)) {
                 violations.add(EXPIRY, "round %s finalized at %d, after it had expired", round.id, timeMillis);
-            }
-            if (round.isTooLateToDefer(timeMillis) && round.pledges.stream().anyMatch(pledge -> pledge.deferred)) {
-                violations.add(
-                        EXPIRY, "round %s deferred an effect at %d, too late to activate it", round.id, timeMillis);
             }
             checkFinalized(summary, timeMillis);
         } else if (summary.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
@@ -65,32 +60,10 @@ final class OutcomeChecker {
         }
     }
 
-    /** The lock of a pledge that cannot hold must not exclude another pledge of the same round. */
-    private void checkRetries() {
-        Predicate<HomePledge> isRetryable = pledge -> isTaken(pledge) && pledge.attainableKw > 0 && !pledge.retried;
-        if (round.pledges.stream().noneMatch(isRetryable)) {
-            return;
-        }
-        Map<String, Long> possibleKwByResource = solver.solveOffered(pledge -> !isTaken(pledge)).stream()
-                .mapToObj(index -> offers.get(index).getTerms())
-                .filter(Terms::isShared)
-                .collect(Collectors.groupingBy(PledgeTerms::getResource, Collectors.summingLong(PledgeTerms::getKw)));
-        Predicate<HomePledge> fits = isRetryable.and(pledge -> {
-            PledgeTerms offered = offers.get(pledge.number - 1).getTerms();
-            return offered.getKw() + possibleKwByResource.getOrDefault(offered.getResource(), 0L)
-                    <= pledge.attainableKw;
-        });
-        if (solver.solveOffered(fits.or(pledge -> !isTaken(pledge))).intersects(solver.select(fits))) {
-            violations.add(NO_AVOIDABLE_ABORT, "round %s did not ask again for a pledge that fits and holds", round.id);
-        }
-    }
-
     private void checkAborted(RoundDecided decision, long timeMillis) {
         OutcomeSummary summary = decision.getSummary();
-        long possibleKw = oracle.getTotalKw(solver.solveOffered(pledge -> pledge.vote != Vote.VOTE_TAKEN));
         boolean justified = switch (summary.getAbortReason()) {
-            case ABORT_REASON_TARGET_NOT_MET ->
-                possibleKw < terms.getTargetKw() && summary.getShortfallKw() == terms.getTargetKw() - possibleKw;
+            case ABORT_REASON_TARGET_NOT_MET -> selectionChecker.justifiesShortfall(summary);
             case ABORT_REASON_CANCELLED -> decision.hasCancelledBy();
             case ABORT_REASON_EXPIRED -> round.hasExpired(timeMillis);
             case ABORT_REASON_UNSPECIFIED, UNRECOGNIZED -> false;
@@ -98,17 +71,17 @@ final class OutcomeChecker {
         if (!justified || round.precommitted) {
             violations.add(
                     NO_AVOIDABLE_ABORT,
-                    "round %s aborted with %s and shortfall_kw=%d, but %d kW of target_kw=%d were possible",
+                    "round %s had no cause to abort with %s and shortfall_kw=%d of target_kw=%d",
                     round.id,
                     summary.getAbortReason(),
                     summary.getShortfallKw(),
-                    possibleKw,
                     terms.getTargetKw());
         }
+        Predicate<HomePledge> isUnattainable = selectionChecker.matchUnattainable();
         for (HomePledge pledge : round.pledges) {
             boolean valid = switch (pledge.disposition) {
                 case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
-                case DISPOSITION_CAPACITY_TAKEN -> isTaken(pledge);
+                case DISPOSITION_CAPACITY_TAKEN -> isUnattainable.test(pledge);
                 case DISPOSITION_ROUND_ABORTED, DISPOSITION_CONDITION_UNMET -> !pledge.withdrawn;
                 case DISPOSITION_DECLINED -> pledge.leftOut;
                 default -> false;
@@ -118,26 +91,15 @@ final class OutcomeChecker {
     }
 
     private void checkFinalized(OutcomeSummary summary, long timeMillis) {
-        BitSet holding = solver.solveOffered(pledge -> pledge.disposition != Disposition.DISPOSITION_CAPACITY_TAKEN
-                && pledge.disposition != Disposition.DISPOSITION_UNCONFIRMED);
-        boolean graceElapsed = round.graceElapsed
-                || timeMillis >= round.getWaitEndMillis(round.graceStartMillis, /* isForSharedVote= */ true);
-        for (HomePledge pledge : round.pledges) {
-            boolean holds = holding.get(pledge.number - 1);
-            boolean valid = switch (pledge.disposition) {
-                case DISPOSITION_COMMITTED -> holds && (!pledge.shared || pledge.vote == Vote.VOTE_READY);
-                case DISPOSITION_SURPLUS -> holds && terms.getCapKw() != 0;
-                case DISPOSITION_CONDITION_UNMET -> !holds && !pledge.withdrawn;
-                case DISPOSITION_CAPACITY_TAKEN -> isTaken(pledge);
-                case DISPOSITION_UNCONFIRMED ->
-                    graceElapsed && pledge.shared && !pledge.withdrawn && pledge.vote != Vote.VOTE_READY;
-                case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
-                case DISPOSITION_DECLINED -> pledge.leftOut;
-                default -> false;
-            };
-            checkDisposition(pledge, valid);
+        SelectionChecker.Selection selection = selectionChecker.checkSelection(summary, timeMillis);
+        round.pledges.forEach(pledge ->
+                checkDisposition(pledge, selection.hasValidDisposition().test(pledge)));
+        if (selection.awaitsOwner()
+                && round.isTooLateToDefer(timeMillis)
+                && round.pledges.stream().anyMatch(pledge -> pledge.deferred)) {
+            violations.add(EXPIRY, "round %s deferred an effect at %d, too late to activate it", round.id, timeMillis);
         }
-
+        BitSet holding = selection.members();
         BitSet committed = solver.select(pledge -> pledge.disposition == DISPOSITION_COMMITTED);
         long committedKw = oracle.getTotalKw(committed, solver::getCalledKw);
         if (committedKw != summary.getCommittedKw() || committedKw < terms.getTargetKw()) {
@@ -221,9 +183,5 @@ final class OutcomeChecker {
                     pledge.leftOut,
                     pledge.vote);
         }
-    }
-
-    private boolean isTaken(HomePledge pledge) {
-        return pledge.shared && pledge.vote == Vote.VOTE_TAKEN;
     }
 }

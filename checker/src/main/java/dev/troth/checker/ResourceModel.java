@@ -7,9 +7,13 @@ import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The capacity of one resource and the claims on it, as of the event that the checker has reached. */
@@ -19,6 +23,18 @@ final class ResourceModel {
     final String id;
     /** The shared pledges that hold a lock which is not precommitted. */
     final Set<LocalPledge> locked = new LinkedHashSet<>();
+    /** The shared pledges of rounds before version 4 that have asked for a lock, and are not resolved. */
+    final Set<LocalPledge> lockRequests = new LinkedHashSet<>();
+
+    /** By round id. */
+    final Map<String, LocalClaim> claims = new HashMap<>();
+
+    /** The claims that are between their first request and their outcome. */
+    final Set<LocalClaim> grants = new LinkedHashSet<>();
+
+    /** The claims with a pledge that was declined before the outcome. */
+    final Set<LocalClaim> declinedClaims = new LinkedHashSet<>();
+
     /** The replacements that the home has not answered. */
     final List<LocalPledge> pendingReplacements = new ArrayList<>();
 
@@ -68,7 +84,7 @@ final class ResourceModel {
         return false;
     }
 
-    /** Adds to the power that is committed, held firm or locked. A negative amount releases. */
+    /** Adds to the power that is committed, held firm, locked or granted. A negative amount releases. */
     void claim(Window window, long kw) {
         if (kw != 0) {
             claimedKw.add(window, kw);
@@ -114,11 +130,39 @@ final class ResourceModel {
         return claimedKw.integrate(overlap).signum() > 0;
     }
 
-    /** Returns whether {@code pledge} would fit if every other round released its locks. */
+    /** Returns whether {@code pledge} would fit if every other round released its locks and grants. */
     boolean fitsWithoutOtherLocks(LocalPledge pledge) {
-        applyHypothesis(pledge, 1);
-        boolean fits = !exceedsCapacity(pledge.window) && !exceedsEnergy(pledge.window);
-        applyHypothesis(pledge, -1);
+        return fitsIf(pledge.window, sign -> applyHypothesis(pledge, sign));
+    }
+
+    /** Returns whether {@code own} could have {@code kw}, if the other grants and the locks had the given amounts. */
+    boolean fitsBeside(
+            LocalClaim own, long kw, ToLongFunction<LocalClaim> grantKw, ToLongFunction<LocalPledge> lockKw) {
+        return fitsIf(own.window, sign -> {
+            claim(own.window, sign * kw);
+            for (LocalClaim other : grants) {
+                claim(other.window, sign * ((other.equals(own) ? 0 : grantKw.applyAsLong(other)) - other.grantedKw));
+            }
+            for (LocalPledge other : lockRequests) {
+                if (!other.precommitted && !other.isCancelled()) {
+                    claim(other.window, sign * (lockKw.applyAsLong(other) - other.claimedKw));
+                }
+            }
+        });
+    }
+
+    /** Adds what declined pledges consume if {@code sign} is 1, and removes it if -1. */
+    void claimDeclined(int sign) {
+        declined.forEach(pledge -> claim(pledge.window, sign * pledge.claimedKw));
+        declinedClaims.forEach(claim -> claim(claim.window, sign * claim.getUnusableKw()));
+    }
+
+    /** {@code hypothesis} changes the claims if its argument is 1, and restores them if -1. */
+    private boolean fitsIf(Window window, IntConsumer hypothesis) {
+        IntConsumer change = hypothesis.andThen(this::claimReplacements);
+        change.accept(1);
+        boolean fits = !exceedsCapacity(window) && !exceedsEnergy(window);
+        change.accept(-1);
         return fits;
     }
 
@@ -129,7 +173,11 @@ final class ResourceModel {
                 claim(holder.window, -sign * holder.claimedKw);
             }
         }
-        // The model claims only a replacement's increase, but the resource may hold up to all of it.
+        grants.forEach(grant -> claim(grant.window, -sign * grant.grantedKw));
+    }
+
+    /** The model claims only a replacement's increase, but the resource may hold up to all of it. */
+    private void claimReplacements(int sign) {
         for (LocalPledge replacement : pendingReplacements) {
             claim(replacement.window, sign * (replacement.kw - replacement.claimedKw));
         }

@@ -27,7 +27,6 @@ import dev.troth.proto.Vote;
 import dev.troth.proto.Votes;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one round's log at its home, and checks each event against those before it. */
 final class RoundModel {
-    private static final Set<RoundEvent.KindCase> VERSION_2_KINDS =
-            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY);
 
     private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
     private static final long ACTIVATION_MARGIN_MILLIS = 1_500;
@@ -74,8 +71,13 @@ final class RoundModel {
 
     final EarlyRequestModel earlyRequests;
 
-    // The next three fields are null in version 1.
+    /** Only in versions 2 and 3. */
     final @Nullable ConfirmationModel confirmations;
+
+    /** From version 4. */
+    final @Nullable ClosingModel closing;
+
+    // The next two fields are null in version 1.
     final @Nullable SettlementModel settlement;
     final @Nullable RoundHashChain hashes;
 
@@ -83,8 +85,7 @@ final class RoundModel {
 
     private final Violations violations;
 
-    /** When the home last received anything from each organization. */
-    private final Map<String, Long> lastHeardMillis;
+    private final HomeModel home;
 
     /** Serialized, because offers are most of a round's memory and a decline may need them at any later time. */
     private final List<ByteString> offers = new ArrayList<>();
@@ -95,18 +96,19 @@ final class RoundModel {
     private Map<String, Integer> indexesById = new HashMap<>();
     private @Nullable RoundSolver solver;
 
-    RoundModel(String id, RoundOpened opened, Map<String, Long> lastHeardMillis, Violations violations) {
+    RoundModel(String id, RoundOpened opened, HomeModel home, Violations violations) {
         this.id = id;
         this.homeId = Identifiers.getOrganizationId(id);
         this.terms = opened.getTerms();
         this.audience = opened.getAudienceList();
         this.version = RulesVersion.decode(opened.getRulesVersion());
         this.blockVersion = version;
-        this.lastHeardMillis = lastHeardMillis;
+        this.home = home;
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
         boolean version2 = version.includesVersion2();
-        this.confirmations = version2 ? new ConfirmationModel(this, violations) : null;
+        this.closing = version.includesVersion4() ? new ClosingModel(this, home, violations) : null;
+        this.confirmations = version2 && closing == null ? new ConfirmationModel(this, violations) : null;
         this.settlement = version2 ? new SettlementModel(this, violations) : null;
         this.hashes = version2 ? new RoundHashChain(id, terms, violations) : null;
     }
@@ -114,8 +116,11 @@ final class RoundModel {
     /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */
     void apply(RoundEvent event, String sender, long timeMillis) {
         earlyRequests.apply(event, timeMillis);
-        if (!version.includesVersion2() && VERSION_2_KINDS.contains(event.getKindCase())) {
-            violations.add(RULES_VERSION, "version 1 round %s logged %s", id, event.getKindCase());
+        if (!version.allows(event.getKindCase())) {
+            violations.add(RULES_VERSION, "version %d round %s logged %s", version.number(), id, event.getKindCase());
+        }
+        if (closing != null) {
+            closing.readEvidence(event);
         }
         List<HomePledge> unreleased = readyAtParking;
         readyAtParking = event.hasLocksReleased() || event.hasVotesRequested()
@@ -167,8 +172,13 @@ final class RoundModel {
             case SETTLED -> settled = true;
             default -> {}
         }
-        if (confirmations != null && settlement != null && hashes != null) {
+        if (confirmations != null) {
             confirmations.apply(event, sender, timeMillis);
+        }
+        if (closing != null) {
+            closing.apply(event, sender);
+        }
+        if (settlement != null && hashes != null) {
             settlement.apply(event, sender, timeMillis);
             hashes.apply(event, timeMillis);
         }
@@ -294,6 +304,9 @@ final class RoundModel {
         offers.add(offer.toByteString());
         pledges.add(new HomePledge(sender, pledges.size() + 1, offer, terms.getProduct()));
         pledgedKw += pledges.getLast().countedKw;
+        if (closing != null && pledges.getLast().shared) {
+            closing.addSharedPledge(pledges.getLast(), offer.getTerms().getResource());
+        }
         if (!offer.getTerms().getReplaces().isEmpty()) {
             int replacedNumber = indexesById.getOrDefault(offer.getTerms().getReplaces(), -1) + 1;
             applyWithdrawal(replacedNumber, timeMillis);
@@ -443,7 +456,7 @@ final class RoundModel {
                 .filter(HomePledge::isCommitted)
                 .map(pledge -> pledge.organizationId)
                 .filter(ownerId -> !ownerId.equals(homeId)
-                        && timeMillis - lastHeardMillis.getOrDefault(ownerId, 0L) >= MissionChecker.SILENCE_MILLIS)
+                        && timeMillis - home.lastHeardMillis.getOrDefault(ownerId, 0L) >= MissionChecker.SILENCE_MILLIS)
                 .collect(Collectors.toSet());
         if (!silentIds.isEmpty()) {
             releasesDuringSilence.add(new MissionChecker.Release(released, silentIds, restsOnTarget));

@@ -85,12 +85,25 @@ final class RoundSolver {
         return conditions.getTotalKw(members, this::getCalledKw);
     }
 
-    /** Returns whether the pledge may count toward the target: it is READY, and its organization is not silent. */
+    /** Returns a test for the sets whose members that pass {@code canCarry} meet the target without the others. */
+    Predicate<BitSet> matchTarget(Predicate<HomePledge> canCarry) {
+        return members ->
+                conditions.getTotalKw(solveOffered(pledge -> members.get(pledge.number - 1) && canCarry.test(pledge)))
+                        >= round.terms.getTargetKw();
+    }
+
+    /** Returns whether the pledge may count toward the target. */
     boolean canCarry(HomePledge pledge) {
+        if (round.closing != null) {
+            return round.closing.isFresh(pledge.organizationId);
+        }
         return isReady(pledge) && (round.confirmations == null || !round.confirmations.isSilent(pledge.organizationId));
     }
 
+    /** Returns whether the pledge has the vote that it needs. Version 4 has no votes. */
     boolean isReady(HomePledge pledge) {
-        return pledge.vote == Vote.VOTE_READY || (!pledge.shared && !Terms.confirmsFirmPledges(round.terms));
+        return round.closing != null
+                || pledge.vote == Vote.VOTE_READY
+                || (!pledge.shared && !Terms.confirmsFirmPledges(round.terms));
     }
 }

@@ -1,10 +1,25 @@
 package dev.troth.checker;
 
+import dev.troth.proto.RoundEvent;
+
 /** The rules version of a block or a round. */
 record RulesVersion(int number) {
     /** Reads a field that version 1 omits. */
     static RulesVersion decode(int field) {
         return new RulesVersion(Math.max(1, field));
+    }
+
+    /** Returns whether a round of this version can log {@code kind}. */
+    boolean allows(RoundEvent.KindCase kind) {
+        return switch (kind) {
+            case VOTES_REQUESTED, VOTES_RECEIVED, LOCKS_RELEASED, RECALL_RECEIVED, GRACE_RESTARTED, PRECOMMITTED ->
+                !includesVersion4();
+            case CONFIRMATION_REQUESTED, CONFIRMED, CONFIRMATION_TIMED_OUT, ASKED_EARLY ->
+                includesVersion2() && !includesVersion4();
+            case ACTIVATION_APPLIED, NOTICE_SENT -> includesVersion2();
+            case GRANTS_REQUESTED, GRANTS_REPORTED, READINESS_CHANGED -> includesVersion4();
+            default -> true;
+        };
     }
 
     boolean includesVersion2() {
@@ -13,5 +28,9 @@ record RulesVersion(int number) {
 
     boolean includesVersion3() {
         return number >= 3;
+    }
+
+    boolean includesVersion4() {
+        return number >= 4;
     }
 }

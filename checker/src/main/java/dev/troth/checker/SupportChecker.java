@@ -25,7 +25,9 @@ final class SupportChecker {
         this.round = round;
         this.solver = round.getSolver();
         this.confirmations = round.confirmations;
-        this.isFresh = confirmations == null ? _ -> true : confirmations.matchFresh(timeMillis);
+        this.isFresh = round.closing != null
+                ? round.closing::isFresh
+                : confirmations == null ? _ -> true : confirmations.matchFresh(timeMillis);
         this.violations = violations;
     }
 
@@ -63,10 +65,10 @@ final class SupportChecker {
         if (!round.precommitted) {
             checkCarryingIsConfirmed("finalized");
         }
-        long readyKw = solver.sumCalledKw(solver.solveCalled(solver::isReady));
+        long readyKw = solver.sumCalledKw(solver.solveCalled(round.closing == null ? solver::isReady : this::isFresh));
         if (readyKw < round.terms.getTargetKw()) {
             violations.add(
-                    DEFERRED_EFFECTS,
+                    round.closing == null ? DEFERRED_EFFECTS : FRESH_CONFIRMATION,
                     "round %s finalized with %d kW confirmed, below target_kw=%d",
                     round.id,
                     readyKw,
@@ -79,7 +81,7 @@ final class SupportChecker {
             }
             if (!pledge.deferred && !isSupported.test(pledge)) {
                 reportUnsupported(pledge);
-            } else if (pledge.deferred && confirmations != null && isSupported.test(pledge)) {
+            } else if (pledge.deferred && round.version.includesVersion2() && isSupported.test(pledge)) {
                 violations.add(DEFERRED_EFFECTS, "round %s needlessly deferred %s", round.id, pledge.getId());
             }
         }
@@ -91,8 +93,8 @@ final class SupportChecker {
             activated.stream()
                     .collect(Collectors.groupingBy(pledge -> pledge.organizationId))
                     .forEach((ownerId, own) -> {
-                        Predicate<HomePledge> isIssued = other ->
-                                !other.deferred || (confirmations == null ? other.activated : other.activationApplied);
+                        Predicate<HomePledge> isIssued = other -> !other.deferred
+                                || (round.version.includesVersion2() ? other.activationApplied : other.activated);
                         if (!own.stream()
                                 .allMatch(matchHolding(isIssued.or(other -> other.organizationId.equals(ownerId))))) {
                             violations.add(
@@ -103,8 +105,9 @@ final class SupportChecker {
                         }
                     });
         }
-        Predicate<HomePledge> isSupported =
-                confirmations == null || round.blockVersion.includesVersion3() ? matchSupported() : matchConfirmed();
+        Predicate<HomePledge> isSupported = !round.version.includesVersion2() || round.blockVersion.includesVersion3()
+                ? matchSupported()
+                : matchConfirmed();
         activated.stream().filter(isSupported.negate()).forEach(this::reportUnsupported);
     }
 

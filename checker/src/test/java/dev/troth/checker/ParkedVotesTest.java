@@ -7,7 +7,6 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundOpened;
 import dev.troth.proto.Vote;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ParkedVotesTest {
@@ -38,7 +37,11 @@ class ParkedVotesTest {
     }
 
     private static Vote computeVote(String... events) throws TextFormat.ParseException {
-        var round = new RoundModel("home:round", RoundOpened.getDefaultInstance(), Map.of(), new Violations());
+        var round = new RoundModel(
+                "home:round",
+                RoundOpened.getDefaultInstance(),
+                new HomeModel("home", new Violations()),
+                new Violations());
         var pledge = new HomePledge("home", 1, Offer.getDefaultInstance(), "shed");
         round.pledges.add(pledge);
         for (String event : events) {

@@ -1,0 +1,265 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.DISPOSITIONS;
+import static dev.troth.checker.Check.EARLY_REQUESTS;
+import static dev.troth.checker.Check.FRESH_CONFIRMATION;
+import static dev.troth.checker.Check.GRANTS;
+import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.proto.AttemptStarted;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantRequest;
+import dev.troth.proto.PeerFreshness;
+import dev.troth.proto.RoundEvent;
+import dev.troth.protocol.json.Json;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** Follows the grants, the attempts and the owners' freshness of a version 4 round at its home. */
+final class ClosingModel {
+    private static final long MAX_LEAD_MILLIS = 1_000;
+    private static final long MIN_AGE_LIMIT_MILLIS = 100;
+    private static final long MAX_CUTOFF_MARGIN_MILLIS = 2_000;
+
+    /** Only a decision says whether its search was limited. The search of a round of this size never is. */
+    private static final int MAX_COMPLETE_SEARCH_PLEDGE_COUNT = 10;
+
+    boolean graceElapsed;
+
+    private final RoundModel round;
+    private final HomeModel home;
+    private final Violations violations;
+    private Map<String, HomeClaim> claimsByResource = new LinkedHashMap<>();
+
+    /** Of the event under check. */
+    private Map<String, PeerFreshness> evidence = Map.of();
+
+    private int attempt;
+    private long attemptStartMillis;
+    private long attemptStartRunningMillis;
+    private boolean parked;
+
+    /** When the round last became ready, or 0 if it is not. */
+    private long readyMillis;
+
+    private boolean decided;
+
+    ClosingModel(RoundModel round, HomeModel home, Violations violations) {
+        this.round = round;
+        this.home = home;
+        this.violations = violations;
+    }
+
+    void addSharedPledge(HomePledge pledge, String resourceId) {
+        pledge.claim = claimsByResource.computeIfAbsent(resourceId, _ -> new HomeClaim(pledge.organizationId));
+        pledge.claim.pledges.add(pledge);
+    }
+
+    /** Call it before the checks of {@code event}. They may rely on its evidence, which this compares with the streams. */
+    void readEvidence(RoundEvent event) {
+        boolean readsFreshness = event.hasParked()
+                || event.hasReadinessChanged()
+                || event.hasActivated()
+                || event.getDecided().getSummary().getStatus() == ROUND_STATUS_FINALIZED;
+        if (!readsFreshness && event.getFreshnessCount() == 0) {
+            return;
+        }
+        evidence = new HashMap<>();
+        event.getFreshnessList().forEach(peer -> evidence.put(peer.getOrganizationId(), peer));
+        for (HomePledge pledge : round.pledges) {
+            if (!decided || pledge.isCommitted()) {
+                evidence.computeIfAbsent(pledge.organizationId, ProbeModel::createEmptyEvidence);
+            }
+        }
+        for (PeerFreshness peer : evidence.values()) {
+            if (!home.probes.isAccurate(peer)) {
+                violations.add(
+                        FRESH_CONFIRMATION,
+                        "%s of round %s states %s, but the streams show %s",
+                        event.getKindCase(),
+                        round.id,
+                        Json.print(peer),
+                        Json.print(home.probes.getEvidence(peer.getOrganizationId())));
+            }
+        }
+    }
+
+    /** Call it after the checks of {@code event}, which use the state before it. */
+    void apply(RoundEvent event, String sender) {
+        switch (event.getKindCase()) {
+            case GRANTS_REQUESTED ->
+                event.getGrantsRequested().getRequestsList().forEach(this::applyRequest);
+            case GRANTS_REPORTED ->
+                event.getGrantsReported().getReportsList().forEach(report -> applyReport(report, sender));
+            case ATTEMPT_STARTED -> applyAttempt(event.getAttemptStarted());
+            case GRACE_ELAPSED -> applyGraceElapsed();
+            case READINESS_CHANGED -> applyReadiness(event.getReadinessChanged().getReady());
+            case PARKED -> applyParked();
+            case DECIDED -> {
+                decided = true;
+                claimsByResource = Map.of();
+                round.pledges.forEach(pledge -> pledge.claim = null);
+            }
+            default -> {}
+        }
+        evidence = Map.of();
+    }
+
+    WitnessSearch createSearch(ToLongFunction<HomeClaim> limitKw) {
+        return new WitnessSearch(round, claimsByResource.values(), limitKw);
+    }
+
+    /** Returns whether the event under check may rest on {@code organizationId}. */
+    boolean isFresh(String organizationId) {
+        if (organizationId.equals(round.homeId) || !Terms.confirmsFirmPledges(round.terms)) {
+            return true;
+        }
+        if (!decided) {
+            return hasFreshAnswer(organizationId, readyMillis == 0 ? home.timeMillis : readyMillis);
+        }
+        long decidedMillis = Objects.requireNonNull(round.outcome).getDecidedAtMillis();
+        return round.appliedBy.contains(organizationId)
+                ? home.timeMillis - decidedMillis <= ProbeModel.TOLERANCE_MILLIS || hasFreshAnswer(organizationId, 0)
+                : hasFreshAnswer(organizationId, decidedMillis);
+    }
+
+    boolean isOverdue(String organizationId) {
+        return evidence.getOrDefault(organizationId, PeerFreshness.getDefaultInstance())
+                .getOverdue();
+    }
+
+    /** Checks that an attempt runs, and that within grace it has every grant that it can expect. */
+    void checkIsReady(String step) {
+        if (attempt == 0 || parked) {
+            violations.add(GRANTS, "round %s %s outside an attempt", round.id, step);
+        }
+        if (graceElapsed || claimsByResource.isEmpty()) {
+            return;
+        }
+        BitSet possible = createSearch(claim -> claim.attainableKw).solveFitting(new BitSet());
+        claimsByResource.forEach((resourceId, claim) -> {
+            if (claim.grantedKw < Math.min(claim.expectedKw, claim.sumKw(possible))) {
+                violations.add(
+                        DISPOSITIONS, "round %s %s within grace, without its grant on %s", round.id, step, resourceId);
+            }
+        });
+    }
+
+    private boolean hasFreshAnswer(String organizationId, long sinceMillis) {
+        PeerFreshness peer = evidence.getOrDefault(organizationId, PeerFreshness.getDefaultInstance());
+        long requestMillis = peer.getRequestTimeMillis();
+        return requestMillis != 0
+                && sinceMillis - requestMillis <= Math.max(MIN_AGE_LIMIT_MILLIS, 2 * peer.getRoundTripMillis())
+                && home.timeMillis - requestMillis <= peer.getRoundTripMillis() + ProbeModel.TOLERANCE_MILLIS;
+    }
+
+    private void applyRequest(GrantRequest request) {
+        HomeClaim claim = claimsByResource.get(request.getResource());
+        if (claim == null) {
+            violations.add(GRANTS, "round %s requested %s, on which it has no claim", round.id, request.getResource());
+            return;
+        }
+        if (request.getSequence() != claim.sequence + 1
+                || request.getKeepKw() > Math.min(claim.grantedKw, request.getRequestedKw())
+                || request.getIntendedKw() > (round.terms.getCapKw() == 0 ? request.getKeepKw() : 0)
+                || (parked && request.getRequestedKw() > 0)) {
+            violations.add(
+                    GRANTS,
+                    "round %s sent %s after sequence=%d, with granted_kw=%d and parked=%b",
+                    round.id,
+                    Json.print(request),
+                    claim.sequence,
+                    claim.grantedKw,
+                    parked);
+        }
+        long leadMillis = round.terms.getDeadlineMillis() - home.timeMillis;
+        if (request.getEarly() != (leadMillis > 0)
+                || leadMillis > MAX_LEAD_MILLIS
+                || (request.getEarly() && claim.sequence == 0 && round.pledgedKw < round.terms.getTargetKw())) {
+            violations.add(
+                    EARLY_REQUESTS,
+                    "round %s sent a request with early=%b, at lead_millis=%d and pledged_kw=%d",
+                    round.id,
+                    request.getEarly(),
+                    leadMillis,
+                    round.pledgedKw);
+        }
+        claim.sequence = request.getSequence();
+        claim.grantedKw = Math.min(claim.grantedKw, request.getKeepKw());
+    }
+
+    /** A report that crossed a later request proves nothing, because that request may have lowered the grant. */
+    private void applyReport(GrantReport report, String sender) {
+        HomeClaim claim = claimsByResource.get(report.getResource());
+        if (decided) {
+            return;
+        }
+        if (claim == null || !claim.ownerId.equals(sender) || report.getSequence() > claim.sequence) {
+            violations.add(
+                    GRANTS, "round %s took %s from %s, which answers no request", round.id, Json.print(report), sender);
+        } else if (report.getSequence() == claim.sequence) {
+            claim.grantedKw = report.getGrantedKw();
+            if (!report.getEarly()) {
+                claim.expectedKw = report.getExpectedKw();
+                claim.attainableKw = report.getAttainableKw();
+            }
+        }
+    }
+
+    private void applyAttempt(AttemptStarted started) {
+        if (started.getAttempt() != attempt + 1 || (attempt > 0 && !parked)) {
+            violations.add(
+                    GRANTS, "round %s started attempt %d during attempt %d", round.id, started.getAttempt(), attempt);
+        }
+        attempt = started.getAttempt();
+        attemptStartMillis = home.timeMillis;
+        attemptStartRunningMillis = home.runningMillis;
+        graceElapsed = false;
+        parked = false;
+    }
+
+    private void applyReadiness(boolean ready) {
+        if (ready) {
+            checkIsReady("became ready");
+        }
+        readyMillis = ready ? home.timeMillis : 0;
+    }
+
+    private void applyGraceElapsed() {
+        long marginMillis = Math.clamp((getLimitMillis() - attemptStartMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
+        long waitedMillis = home.runningMillis - attemptStartRunningMillis;
+        if (waitedMillis < Terms.getGraceMillis(round.terms) && home.timeMillis < getLimitMillis() - marginMillis) {
+            violations.add(DISPOSITIONS, "round %s ended its grace after running for %d ms", round.id, waitedMillis);
+        }
+        graceElapsed = true;
+    }
+
+    private void applyParked() {
+        parked = true;
+        readyMillis = 0;
+        if (home.timeMillis >= getLimitMillis()) {
+            return;
+        }
+        WitnessSearch search = createSearch(claim -> claim.expectedKw);
+        Predicate<BitSet> meetsTarget =
+                round.getSolver().matchTarget(pledge -> !graceElapsed || !isOverdue(pledge.organizationId));
+        if (round.pledges.size() <= MAX_COMPLETE_SEARCH_PLEDGE_COUNT
+                ? search.findsSuperset(new BitSet(), meetsTarget)
+                : meetsTarget.test(search.solveUncontested())) {
+            violations.add(NO_AVOIDABLE_ABORT, "round %s parked although it could expect its target", round.id);
+        }
+    }
+
+    private long getLimitMillis() {
+        long limitMillis = round.terms.getWindow().getEndMillis() - round.getDeliveryMarginMillis();
+        return round.terms.getDecideByMillis() == 0
+                ? limitMillis
+                : Math.min(limitMillis, round.terms.getDecideByMillis());
+    }
+}

@@ -1,0 +1,133 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.CORRECT_ANSWERS;
+import static dev.troth.checker.Check.DECLINES;
+import static dev.troth.checker.Check.GRANTS;
+import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.proto.GrantEnded;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantRequest;
+import dev.troth.proto.GrantRequested;
+import dev.troth.protocol.json.Json;
+import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+
+/** Follows the grants of one organization's resources, and checks each change and each report. */
+final class GrantModel {
+    private final Violations violations;
+
+    /** The grants that the current block ended, each with its {@code consumed_kw}. */
+    private final Map<LocalClaim, Long> endedGrants = new LinkedHashMap<>();
+
+    GrantModel(Violations violations) {
+        this.violations = violations;
+    }
+
+    void applyRequested(LocalClaim claim, GrantRequested event, BlockContext block)
+            throws InvalidProtocolBufferException {
+        GrantRequest request = event.getRequest();
+        if (!block.deliversRequest(
+                claim.roundId,
+                request.toBuilder().setResource(claim.resource.id).build())) {
+            violations.add(CORRECT_ANSWERS, "%s changed without its home's request", claim);
+        }
+        if (request.getKeepKw() > claim.grantedKw) {
+            violations.add(
+                    GRANTS, "%s has %d kW, but its home keeps %d kW", claim, claim.grantedKw, request.getKeepKw());
+        }
+        checkConsumed(claim, event.getConsumedKw(), Math.min(claim.declinedKw, claim.grantedKw - request.getKeepKw()));
+        claim.declinedKw = Math.max(0, claim.declinedKw - event.getConsumedKw());
+        lowerGrant(claim, request.getKeepKw(), event.getConsumedKw());
+        claim.request = request;
+        claim.demandedKw = request.getRequestedKw();
+        claim.resource.grants.add(claim);
+    }
+
+    void applyReported(LocalClaim claim, GrantReport report) {
+        if (report.getGrantedKw() < claim.grantedKw) {
+            violations.add(CORRECT_ANSWERS, "%s fell without its home's message", claim);
+        }
+        if (!claim.resource.grants.contains(claim)
+                || report.getSequence() != claim.request.getSequence()
+                || report.getEarly() != claim.request.getEarly()
+                || report.getKeepKw() < 0
+                || report.getKeepKw() > report.getGrantedKw()
+                || report.getGrantedKw() > Math.min(claim.demandedKw, report.getExpectedKw())
+                || report.getExpectedKw() > report.getAttainableKw()) {
+            violations.add(GRANTS, "%s answered %s with %s", claim, Json.print(claim.request), Json.print(report));
+        }
+        claim.setGrantedKw(report.getGrantedKw());
+        claim.demandedKw = report.getWaiting() ? claim.demandedKw : claim.grantedKw;
+        checkEstimates(claim, report);
+    }
+
+    void applyEnded(LocalClaim claim, GrantEnded event, BlockContext block) throws InvalidProtocolBufferException {
+        if (!block.deliversOutcome(claim.roundId)) {
+            violations.add(CORRECT_ANSWERS, "%s ended without its home's outcome", claim);
+        }
+        claim.committableKw = claim.grantedKw;
+        lowerGrant(claim, 0, event.getConsumedKw());
+        claim.request = GrantRequest.getDefaultInstance();
+        claim.resource.grants.remove(claim);
+        endedGrants.put(claim, event.getConsumedKw());
+    }
+
+    /** Call it when {@code pledge} has become both accepted and declined before the outcome. */
+    void applyDecline(LocalClaim claim, LocalPledge pledge) {
+        long replacedKw = pledge.predecessor != null && pledge.predecessor.isCancelled() ? pledge.predecessor.kw : 0;
+        claim.declinedKw = Math.min(claim.grantedKw, claim.declinedKw + Math.max(0, pledge.kw - replacedKw));
+        claim.resource.declinedClaims.add(claim);
+    }
+
+    void endBlock() {
+        endedGrants.forEach((claim, consumedKw) -> {
+            long committedKw = claim.pledges.stream()
+                    .filter(pledge -> pledge.declinedBeforeOutcome)
+                    .mapToLong(pledge -> pledge.committedKw)
+                    .sum();
+            checkConsumed(claim, consumedKw, Math.min(claim.declinedKw - committedKw, claim.committableKw));
+            claim.committableKw = 0;
+        });
+        endedGrants.clear();
+    }
+
+    private static void lowerGrant(LocalClaim claim, long grantedKw, long consumedKw) {
+        claim.setGrantedKw(grantedKw);
+        claim.consumedKw += consumedKw;
+        claim.resource.claim(claim.window, consumedKw);
+    }
+
+    private void checkConsumed(LocalClaim claim, long consumedKw, long freedDeclinedKw) {
+        long expectedKw = Math.max(0, freedDeclinedKw);
+        if (consumedKw != expectedKw) {
+            violations.add(DECLINES, "%s fell with consumed_kw=%d, expected %d", claim, consumedKw, expectedKw);
+        }
+    }
+
+    /** The home leaves out what exceeds an estimate, so the next amount that the pledges could use must not fit. */
+    private void checkEstimates(LocalClaim claim, GrantReport report) {
+        ResourceModel resource = claim.resource;
+        if (resource.hasUnknownEnergy(claim.window)) {
+            return;
+        }
+        LongSummaryStatistics liveKw = claim.summarizeLiveKw();
+        long unattainableKw = Math.max(report.getAttainableKw() + 1, liveKw.getMin());
+        if (unattainableKw <= liveKw.getSum() && resource.fitsBeside(claim, unattainableKw, _ -> 0, _ -> 0)) {
+            reportEstimate(claim, "attainable_kw", report.getAttainableKw(), unattainableKw);
+        }
+        long unexpectedKw = Math.max(report.getExpectedKw() + 1, liveKw.getMin());
+        if (unexpectedKw <= Math.min(liveKw.getSum(), report.getAttainableKw())
+                && (report.getWaiting()
+                        ? resource.fitsBeside(claim, unexpectedKw, rival -> rival.request.getIntendedKw(), _ -> 0)
+                        : resource.fitsBeside(claim, unexpectedKw, rival -> rival.demandedKw, rival -> rival.kw))) {
+            reportEstimate(claim, "expected_kw", report.getExpectedKw(), unexpectedKw);
+        }
+    }
+
+    private void reportEstimate(LocalClaim claim, String field, long reportedKw, long fittingKw) {
+        violations.add(NO_AVOIDABLE_ABORT, "%s reported %s=%d, but %d kW fit", claim, field, reportedKw, fittingKw);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.DISPOSITIONS;
+import static dev.troth.checker.Check.NO_DOUBLE_COUNT;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+
+import dev.troth.proto.OutcomeSummary;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Judges a version 4 decision by its specification, and not by the order of the home's search: the selection fits the
+ * grants and has no valid superset, and a missed target has no witness within what the owners can attain.
+ */
+final class GrantSelectionChecker implements SelectionChecker {
+    private final RoundModel round;
+    private final ClosingModel closing;
+    private final RoundSolver solver;
+    private final Violations violations;
+
+    GrantSelectionChecker(RoundModel round, ClosingModel closing, Violations violations) {
+        this.round = round;
+        this.closing = closing;
+        this.solver = round.getSolver();
+        this.violations = violations;
+    }
+
+    @Override
+    public boolean justifiesShortfall(OutcomeSummary summary) {
+        WitnessSearch search = closing.createSearch(claim -> claim.attainableKw);
+        long reachedKw = round.terms.getTargetKw() - summary.getShortfallKw();
+        return summary.getShortfallKw() > 0
+                && reachedKw >= solver.conditions.getTotalKw(search.solveUncontested())
+                && reachedKw <= solver.conditions.getTotalKw(search.solveFitting(new BitSet()))
+                && (summary.getSearchLimited()
+                        ? search.isContested()
+                        : !search.findsSuperset(new BitSet(), solver.matchTarget(_ -> true)));
+    }
+
+    @Override
+    public Predicate<HomePledge> matchUnattainable() {
+        BitSet holding = solver.solveOffered(_ -> true);
+        return closing.createSearch(claim -> claim.attainableKw)
+                .matchFitting(holding)
+                .negate()
+                .and(pledge -> holding.get(pledge.number - 1));
+    }
+
+    @Override
+    public Selection checkSelection(OutcomeSummary summary, long timeMillis) {
+        closing.checkIsReady("finalized");
+        BitSet selected = solver.select(pledge -> pledge.isCommitted() || pledge.disposition == DISPOSITION_SURPLUS);
+        WitnessSearch search = closing.createSearch(claim -> claim.grantedKw);
+        Predicate<HomePledge> isGranted = search.matchFitting(selected);
+        selected.stream()
+                .mapToObj(round.pledges::get)
+                .filter(isGranted.negate())
+                .forEach(pledge -> violations.add(
+                        NO_DOUBLE_COUNT, "round %s selected %s beyond its grant", round.id, pledge.getId()));
+        boolean limited = summary.getSearchLimited();
+        if (limited
+                ? !search.isContested() || !search.solveUncontested().stream().allMatch(selected::get)
+                : search.findsSuperset(selected, members -> !members.equals(selected))) {
+            violations.add(
+                    DISPOSITIONS,
+                    "round %s left out a pledge that holds and fits its grant, or has no cause for search_limited=%b",
+                    round.id,
+                    limited);
+        }
+        BitSet holding = solver.solveOffered(pledge -> selected.get(pledge.number - 1));
+        IntPredicate holdsBeside = solver.conditions.matchHoldingBeside(selected);
+        Predicate<HomePledge> isExpected =
+                closing.createSearch(claim -> claim.expectedKw).matchFitting(selected);
+        return new Selection(
+                holding,
+                pledge -> switch (pledge.disposition) {
+                    case DISPOSITION_COMMITTED -> holding.get(pledge.number - 1);
+                    case DISPOSITION_SURPLUS -> holding.get(pledge.number - 1) && round.terms.getCapKw() != 0;
+                    case DISPOSITION_CONDITION_UNMET -> !pledge.withdrawn && !holdsBeside.test(pledge.number - 1);
+                    case DISPOSITION_CAPACITY_TAKEN -> !pledge.withdrawn && !isExpected.test(pledge);
+                    case DISPOSITION_UNCONFIRMED ->
+                        !pledge.withdrawn
+                                && isExpected.test(pledge)
+                                && (limited || (closing.graceElapsed && !isGranted.test(pledge)));
+                    case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
+                    case DISPOSITION_DECLINED -> pledge.leftOut;
+                    default -> false;
+                },
+                selected.stream()
+                        .mapToObj(index -> round.pledges.get(index).organizationId)
+                        .anyMatch(ownerId -> !closing.isFresh(ownerId) && !closing.isOverdue(ownerId)));
+    }
+}

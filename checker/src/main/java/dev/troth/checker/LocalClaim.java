@@ -1,0 +1,61 @@
+package dev.troth.checker;
+
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+
+import dev.troth.proto.GrantRequest;
+import dev.troth.proto.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/** One version 4 round's shared pledges on one resource, and their grant, as the owner's log shows them. */
+final class LocalClaim {
+    final String roundId;
+    final ResourceModel resource;
+    final Window window;
+    final List<LocalPledge> pledges = new ArrayList<>(1);
+
+    GrantRequest request = GrantRequest.getDefaultInstance();
+    long grantedKw;
+
+    /** The grant, or the request while that is unanswered or waiting. */
+    long demandedKw;
+
+    /** The part of the grant that declined pledges consume when it falls. */
+    long declinedKw;
+
+    /** What declined pledges have consumed of the grant, apart from their commitments. */
+    long consumedKw;
+
+    /** What the outcome may still commit of the grant that it ended. */
+    long committableKw;
+
+    LocalClaim(String roundId, ResourceModel resource, Window window) {
+        this.roundId = roundId;
+        this.resource = resource;
+        this.window = window;
+    }
+
+    void setGrantedKw(long newGrantedKw) {
+        resource.claim(window, newGrantedKw - grantedKw);
+        grantedKw = newGrantedKw;
+    }
+
+    /** Returns the amounts of the accepted pledges that are not declined. */
+    LongSummaryStatistics summarizeLiveKw() {
+        return pledges.stream()
+                .filter(pledge -> pledge.status == PLEDGE_STATUS_ACCEPTED && !pledge.isCancelled())
+                .mapToLong(pledge -> pledge.kw)
+                .summaryStatistics();
+    }
+
+    /** Returns the kW that stay consumed, but that no live pledge can use. They do not prevent a lower capacity. */
+    long getUnusableKw() {
+        return consumedKw + Math.clamp(grantedKw - summarizeLiveKw().getSum(), 0, declinedKw);
+    }
+
+    @Override
+    public String toString() {
+        return "the grant of " + roundId + " on " + resource.id;
+    }
+}

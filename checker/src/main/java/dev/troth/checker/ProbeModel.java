@@ -1,0 +1,120 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.FRESH_CONFIRMATION;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.checker.BlockContext.Message;
+import dev.troth.proto.PeerFreshness;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Derives each peer's freshness from the probes that one organization sent and the answers that it received. */
+final class ProbeModel {
+    /** How much longer than a round trip an answer may take, and how long it stays fresh after that. */
+    static final long TOLERANCE_MILLIS = 1_000;
+
+    private static final long INITIAL_ROUND_TRIP_MILLIS = 500;
+
+    private static final class Peer {
+        final NavigableSet<Long> unansweredMillis = new TreeSet<>();
+        final PeerFreshness.Builder lastAnswer = PeerFreshness.newBuilder();
+        long roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
+        long previousRoundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
+        long roundTripEndMillis;
+    }
+
+    private final String organizationId;
+    private final Violations violations;
+    private final Map<String, Peer> peers = new HashMap<>();
+
+    /** What was true before each answer of the current block. An event can precede any of those answers. */
+    private final Set<PeerFreshness> superseded = new HashSet<>();
+
+    private long timeMillis;
+
+    ProbeModel(String organizationId, Violations violations) {
+        this.organizationId = organizationId;
+        this.violations = violations;
+    }
+
+    /** Returns the evidence that an event states by omitting {@code peerId}. */
+    static PeerFreshness createEmptyEvidence(String peerId) {
+        return PeerFreshness.newBuilder().setOrganizationId(peerId).build();
+    }
+
+    void beginBlock(BlockContext block) throws InvalidProtocolBufferException {
+        timeMillis = block.getTimeMillis();
+        superseded.clear();
+        for (Message message : block.listReceived()) {
+            if (message.body().hasProbeAnswer()) {
+                applyAnswer(message, block.getHeight());
+            }
+        }
+    }
+
+    void endBlock(BlockContext block) throws InvalidProtocolBufferException {
+        for (Message message : block.listSent()) {
+            if (!message.body().hasProbe()) {
+                continue;
+            }
+            String peerId = message.peerId();
+            if (message.body().getProbe().getTimeMillis() != timeMillis
+                    || getEvidence(peerId).getOverdue()
+                    || !peers.computeIfAbsent(peerId, _ -> new Peer())
+                            .unansweredMillis
+                            .add(timeMillis)) {
+                violations.add(
+                        FRESH_CONFIRMATION,
+                        "block %d of %s probed %s twice, while that was overdue, or with another time than its own",
+                        block.getHeight(),
+                        organizationId,
+                        peerId);
+            }
+        }
+    }
+
+    /** Returns whether {@code evidence} was true at some point of the current block. */
+    boolean isAccurate(PeerFreshness evidence) {
+        return evidence.equals(getEvidence(evidence.getOrganizationId())) || superseded.contains(evidence);
+    }
+
+    PeerFreshness getEvidence(String peerId) {
+        Peer peer = peers.get(peerId);
+        if (peer == null) {
+            return createEmptyEvidence(peerId);
+        }
+        long roundTripMillis = Math.min(peer.roundTripMillis, peer.previousRoundTripMillis);
+        boolean overdue = peer.unansweredMillis.lower(timeMillis - roundTripMillis - TOLERANCE_MILLIS) != null;
+        return !overdue && peer.lastAnswer.getRequestTimeMillis() == 0
+                ? createEmptyEvidence(peerId)
+                : peer.lastAnswer
+                        .setOrganizationId(peerId)
+                        .setRoundTripMillis(roundTripMillis)
+                        .setOverdue(overdue)
+                        .build();
+    }
+
+    private void applyAnswer(Message message, long height) {
+        long requestMillis = message.body().getProbeAnswer().getRequestTimeMillis();
+        Peer peer = peers.get(message.peerId());
+        if (peer == null || !peer.unansweredMillis.contains(requestMillis)) {
+            return; // The receiver logs InvalidMessage.
+        }
+        superseded.add(getEvidence(message.peerId()));
+        peer.unansweredMillis.headSet(requestMillis, true).clear();
+        if (requestMillis >= peer.roundTripEndMillis) {
+            peer.previousRoundTripMillis = peer.roundTripMillis;
+            peer.roundTripMillis = Long.MAX_VALUE;
+            peer.roundTripEndMillis = timeMillis;
+        }
+        peer.roundTripMillis = Math.min(peer.roundTripMillis, timeMillis - requestMillis);
+        peer.lastAnswer
+                .setRequestTimeMillis(requestMillis)
+                .setAnswerSequence(message.sequence())
+                .setAnswerHeight(height);
+    }
+}
