@@ -1,7 +1,10 @@
 package dev.troth.core.actor;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.FlowControl;
 import dev.troth.proto.FlowControlRow;
+import dev.troth.proto.OfferPressure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +13,26 @@ import org.jspecify.annotations.Nullable;
  * excess with OVERLOADED before it binds a name. The constants are part of the rules.
  */
 public final class FlowWindows {
+    /**
+     * What a receiver's memory allows one peer.
+     *
+     * @param heapWindowBytes 0 if the heap limits nothing
+     * @param offerBytes what the peer's accepted offers are charged
+     * @param offerHeadroomBytes what its offers may still be charged
+     * @param roundsFit whether the heap has memory for more rounds
+     */
+    public record ReceiverMemory(long heapWindowBytes, long offerBytes, long offerHeadroomBytes, boolean roundsFit) {}
+
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     /** For all peers of a receiver together. */
     private static final long MAX_TOTAL_WINDOW_BYTES = 256 << 20;
+    /** For the deferrable announcements of all peers together. Any heap holds this, so no home needs to know its size. */
+    private static final long MAX_TOTAL_ROUND_WINDOW_BYTES = 32 << 20;
+
+    // The pressures begin when this fraction of what the owner may use is left.
+    private static final int MODERATE_PRESSURE_DIVISOR = 4;
+    private static final int HIGH_PRESSURE_DIVISOR = 16;
+
     /** Without this hysteresis, a home at its limit could pause and resume in every block. */
     private static final long RESUME_HEADROOM_BYTES = 1 << 20;
 
@@ -26,8 +46,13 @@ public final class FlowWindows {
 
     /** Applies the peer's {@code message}, whose numbers may be out of range. */
     public void applyMessage(FlowControl message) {
+        if (message.getWindowBytes() == 0 && state.getSendWindowBytes() != 0) {
+            state.clearSentRoundBytes();
+        }
         state.setSendWindowBytes(clampWindowBytes(message.getWindowBytes())).setSendPaused(message.getOffersPaused());
-        addSentRoundBytes(-Math.max(0, message.getReleasedRoundBytes()));
+        state.setSendPressureValue(
+                Math.clamp(message.getOfferPressureValue(), 0, OfferPressure.OFFER_PRESSURE_HIGH_VALUE));
+        removeSentRounds(Math.max(0, message.getReleasedRoundBytes()));
     }
 
     /** Returns whether the peer admits another offer while {@code pendingBytes} of charges await its answer. */
@@ -35,19 +60,49 @@ public final class FlowWindows {
         return !state.getSendPaused() && pendingBytes < getOfferWindowBytes(state.getSendWindowBytes(), peerCount);
     }
 
+    public OfferPressure getSendPressure() {
+        return state.getSendPressure();
+    }
+
+    /** Returns the pressure on an owner whose offers use {@code usedBytes}, and may use {@code headroomBytes} more. */
+    public static OfferPressure computePressure(long usedBytes, long headroomBytes) {
+        long limitBytes = usedBytes + headroomBytes;
+        if (headroomBytes < limitBytes / HIGH_PRESSURE_DIVISOR) {
+            return OfferPressure.OFFER_PRESSURE_HIGH;
+        }
+        return headroomBytes < limitBytes / MODERATE_PRESSURE_DIVISOR
+                ? OfferPressure.OFFER_PRESSURE_MODERATE
+                : OfferPressure.OFFER_PRESSURE_UNSPECIFIED;
+    }
+
+    /** Returns whether a deferrable announcement fits in {@code windowCount} windows. */
+    public boolean hasRoundCredit(int windowCount, int peerCount) {
+        return state.getSentRoundBytes() < windowCount * getRoundWindowBytes(state.getSendWindowBytes(), peerCount);
+    }
+
+    /** Returns whether an announcement fits that cannot be deferred. */
     public boolean canSendAnnouncement() {
         return state.getSendWindowBytes() == 0 || state.getSentRoundBytes() < state.getSendWindowBytes();
     }
 
-    /** {@code bytes} is positive for an announcement, and negative for an outcome. */
-    public void addSentRoundBytes(long bytes) {
-        state.setSentRoundBytes(state.getSendWindowBytes() == 0 ? 0 : Math.max(0, state.getSentRoundBytes() + bytes));
+    public void addSentRound(long bytes, boolean isDeferrable) {
+        if (isDeferrable || state.getSendWindowBytes() != 0) {
+            state.setSentRoundBytes(state.getSentRoundBytes() + bytes);
+        }
     }
 
-    /** As {@link #addSentRoundBytes}, for the peer's rounds. */
-    public void addReceivedRoundBytes(long bytes) {
-        state.setReceivedRoundBytes(
-                state.getReceiveWindowBytes() == 0 ? 0 : Math.max(0, state.getReceivedRoundBytes() + bytes));
+    public void removeSentRounds(long bytes) {
+        state.setSentRoundBytes(Math.max(0, state.getSentRoundBytes() - bytes));
+    }
+
+    public void addReceivedRound(long bytes, boolean isDeferrable) {
+        if (isDeferrable || state.getReceiveWindowBytes() != 0) {
+            state.setReceivedRoundBytes(state.getReceivedRoundBytes() + bytes);
+        }
+    }
+
+    public void removeReceivedRounds(long bytes) {
+        state.setReceivedRoundBytes(Math.max(0, state.getReceivedRoundBytes() - bytes));
     }
 
     /**
@@ -65,28 +120,40 @@ public final class FlowWindows {
     /**
      * Sets what the peer may send, and returns the message that says so, or null if nothing has changed.
      *
-     * @param heapWindowBytes 0 if the heap limits nothing
-     * @param offerHeadroomBytes what the peer's offers may still be charged
-     * @param roundsFit whether the heap has memory for more rounds
+     * @param commonRules the newest rules that both organizations have
      */
-    public @Nullable FlowControl updateReceiveLimits(long heapWindowBytes, long offerHeadroomBytes, boolean roundsFit) {
-        long windowBytes = clampWindowBytes(heapWindowBytes);
-        boolean paused = offerHeadroomBytes <= (state.getReceivePaused() ? RESUME_HEADROOM_BYTES : 0);
-        long releasedBytes = roundsFit && state.getReceivedRoundBytes() >= windowBytes / RELEASES_PER_WINDOW
-                ? state.getReceivedRoundBytes()
-                : 0;
+    public @Nullable FlowControl updateReceiveLimits(ReceiverMemory memory, Rules commonRules, int peerCount) {
+        long windowBytes = clampWindowBytes(memory.heapWindowBytes());
+        boolean paused = memory.offerHeadroomBytes() <= (state.getReceivePaused() ? RESUME_HEADROOM_BYTES : 0);
+        OfferPressure pressure = commonRules.has(Feature.OFFER_PRESSURE)
+                ? computePressure(memory.offerBytes(), memory.offerHeadroomBytes())
+                : OfferPressure.OFFER_PRESSURE_UNSPECIFIED;
+        long roundWindowBytes = commonRules.has(Feature.DEFERRED_ANNOUNCEMENTS)
+                ? getRoundWindowBytes(windowBytes, peerCount)
+                : windowBytes;
+        long releasedBytes =
+                memory.roundsFit() && state.getReceivedRoundBytes() >= roundWindowBytes / RELEASES_PER_WINDOW
+                        ? state.getReceivedRoundBytes()
+                        : 0;
         if (!paused) {
             state.clearExcessOfferBytes();
         }
-        if (windowBytes == state.getReceiveWindowBytes() && paused == state.getReceivePaused() && releasedBytes == 0) {
+        if (windowBytes == state.getReceiveWindowBytes()
+                && paused == state.getReceivePaused()
+                && pressure == state.getReceivePressure()
+                && releasedBytes == 0) {
             return null;
         }
-        state.setReceiveWindowBytes(windowBytes).setReceivePaused(paused);
-        addReceivedRoundBytes(-releasedBytes);
+        if (windowBytes == 0 && state.getReceiveWindowBytes() != 0) {
+            state.clearReceivedRoundBytes();
+        }
+        state.setReceiveWindowBytes(windowBytes).setReceivePaused(paused).setReceivePressure(pressure);
+        removeReceivedRounds(releasedBytes);
         return FlowControl.newBuilder()
                 .setWindowBytes(windowBytes)
                 .setOffersPaused(paused)
                 .setReleasedRoundBytes(releasedBytes)
+                .setOfferPressure(pressure)
                 .build();
     }
 
@@ -96,6 +163,10 @@ public final class FlowWindows {
 
     private static long clampWindowBytes(long bytes) {
         return bytes == 0 ? 0 : Math.clamp(bytes, MIN_WINDOW_BYTES, MAX_TOTAL_WINDOW_BYTES);
+    }
+
+    private static long getRoundWindowBytes(long heapWindowBytes, int peerCount) {
+        return Math.min(getOfferWindowBytes(heapWindowBytes, peerCount), MAX_TOTAL_ROUND_WINDOW_BYTES / peerCount);
     }
 
     private static long getOfferWindowBytes(long heapWindowBytes, int peerCount) {

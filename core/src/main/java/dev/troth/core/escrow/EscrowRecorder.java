@@ -65,6 +65,7 @@ final class EscrowRecorder {
                 (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)),
                 this::recordReport);
         restorePledges(liveRounds);
+        liveRounds.forEach(this::restoreSubjectUsage);
         liveRounds.forEach(resources.getMemory()::updateCharge);
     }
 
@@ -189,6 +190,7 @@ final class EscrowRecorder {
         long sequence = appendEvent(resource, fields -> EscrowEventCodec.writeNewPledge(fields, event, log.getRules()));
         OwnPledge pledge = resource.applyRecorded(round.getPledges(), event, decision.replaced(), sequence);
         indexes.applyRecorded(round, event, pledge);
+        addSubjectUsage(round, pledge, 1);
         resources.updateIndexes(resource);
         resources.getMemory().updateCharge(round);
         locks.requestPass(resource, log.getTimeMillis());
@@ -227,8 +229,12 @@ final class EscrowRecorder {
         switch (event) {
             case PledgeEvent.Answered _ -> {
                 indexes.applyAnswered(round, pledge);
+                if (!pledge.wasAccepted()) {
+                    addSubjectUsage(round, pledge, -1);
+                }
                 output.answeredPledges().add(pledge.toView());
             }
+            case PledgeEvent.Resolved _ -> addSubjectUsage(round, pledge, -1);
             case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
             case PledgeEvent.LockStateChanged(LockChanged change)
             when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();
@@ -265,6 +271,19 @@ final class EscrowRecorder {
 
     private Participation getRound(OwnPledge pledge) {
         return Objects.requireNonNull(rounds.find(pledge.getRound().getId()));
+    }
+
+    private void addSubjectUsage(Participation round, OwnPledge pledge, int sign) {
+        String subject = resources.getOwner(pledge).getSubject(pledge.getSubjectIndex());
+        indexes.getSubjectUsage().addPledge(round.getHomeId(), subject, pledge, sign);
+    }
+
+    private void restoreSubjectUsage(Participation round) {
+        for (OwnPledge pledge : round.getPledges().listPledges()) {
+            if (pledge.isPending() || (pledge.wasAccepted() && round.getOutcome() == null)) {
+                addSubjectUsage(round, pledge, 1);
+            }
+        }
     }
 
     private void restorePledges(List<Participation> liveRounds) {

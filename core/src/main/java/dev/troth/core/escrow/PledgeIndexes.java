@@ -23,6 +23,7 @@ final class PledgeIndexes {
 
     private final WriteOnceIndex<NameBinding, PledgeNameRow> names;
     private final Map<String, ByteCounter> pendingBytesByHome = new HashMap<>();
+    private final SubjectUsage subjectUsage = new SubjectUsage();
     private long totalPendingBytes;
 
     PledgeIndexes(StateReader store) {
@@ -33,6 +34,10 @@ final class PledgeIndexes {
     /** The caller must not add a name. */
     WriteOnceIndex<NameBinding, PledgeNameRow> getNames() {
         return names;
+    }
+
+    SubjectUsage getSubjectUsage() {
+        return subjectUsage;
     }
 
     long getPendingBytes(String homeId) {

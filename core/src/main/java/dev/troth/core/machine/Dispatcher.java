@@ -210,7 +210,10 @@ final class Dispatcher {
                         command.getSubmitPledge(),
                         input.storedNames,
                         organization.getOrganizationIds(),
-                        flow::checkOffer);
+                        homeId -> flow.checkOffer(
+                                homeId,
+                                caller.getSubject(),
+                                command.getSubmitPledge().getTerms()));
             case WITHDRAW_PLEDGE ->
                 actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
             case RESPOND_TO_EFFECT ->

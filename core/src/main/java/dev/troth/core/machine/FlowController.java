@@ -6,13 +6,19 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_FLOW;
 import dev.troth.core.actor.FlowWindows;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.RoundBudget;
+import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.escrow.Participation;
+import dev.troth.core.round.RoundAdmission;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
 import dev.troth.proto.FlowControl;
+import dev.troth.proto.OfferPressure;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.ApiErrors;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +32,9 @@ final class FlowController {
 
     /** Announcements may take half of the heap's budget, so that the organization can still pledge. */
     private static final int ROUND_DIVISOR = 2;
+
+    /** A pledge is large if its condition has a higher charge: about 30 leaves, or 8 with names. */
+    private static final int MAX_SMALL_CONDITION_BYTES = 2_112;
 
     private final Actors actors;
     private final long maxChargedBytes;
@@ -52,13 +61,18 @@ final class FlowController {
             Participation round =
                     Objects.requireNonNull(actors.participations.getTable().find(inbound.roundId()));
             long bytes = RoundBudget.estimateBytes(round.getTerms());
-            windows.addReceivedRoundBytes(message.hasAnnounce() ? bytes : -bytes);
+            if (message.hasAnnounce()) {
+                Rules roundRules = Rules.decode(message.getAnnounce().getRulesVersion());
+                windows.addReceivedRound(bytes, roundRules.has(Feature.DEFERRED_ANNOUNCEMENTS));
+            } else {
+                windows.removeReceivedRounds(bytes);
+            }
         }
     }
 
-    /** Returns why no new pledge can be offered to {@code homeId} now, or null. */
+    /** Returns why a new pledge cannot be offered to {@code homeId} now, or null. */
     @Nullable
-    ApiError checkOffer(String homeId) {
+    ApiError checkOffer(String homeId, String subject, PledgeTerms terms) {
         FlowWindows windows = findWindows(homeId);
         boolean admitted = windows != null
                 ? windows.canSendOffer(actors.escrow.getPendingChargeBytes(homeId), getPeerCount())
@@ -66,29 +80,37 @@ final class FlowController {
                         || !homeId.equals(actors.organizationId)
                         || actors.rounds.getAdmission().getOfferHeadroomBytes(homeId) > 0;
         return admitted
-                ? null
+                ? checkPressure(homeId, subject, terms, windows)
                 : ApiErrors.create(
                         ERROR_CODE_OVERLOADED,
                         "the round's home, " + homeId + ", has no memory for more pledges of this organization; retry"
                                 + " after it has answered the pending ones, or after its rounds have settled");
     }
 
-    /** Tells each peer whose limits have changed. The message is in the same batch as the block's answers. */
+    /** Fills the windows that have opened, and tells each peer whose limits have changed, in the batch of the block's answers. */
     void sendUpdates() {
         if (!isEnabled()) {
             return;
         }
+        actors.rounds.sendDeferredAnnouncements();
         boolean roundsFit = updateRemainingHeapBytes() > 0
                 && actors.participations.getChargedBytes() < maxChargedBytes / ROUND_DIVISOR;
         long heapWindowBytes = maxChargedBytes >= SUFFICIENT_CHARGED_BYTES
                 ? 0
                 : Math.max(1, maxChargedBytes / WINDOW_DIVISOR / getPeerCount());
+        RoundAdmission admission = actors.rounds.getAdmission();
         for (String peerId : actors.organization.getOrganizationIds()) {
             FlowWindows windows = findWindows(peerId);
             FlowControl update = windows == null
                     ? null
                     : windows.updateReceiveLimits(
-                            heapWindowBytes, actors.rounds.getAdmission().getOfferHeadroomBytes(peerId), roundsFit);
+                            new FlowWindows.ReceiverMemory(
+                                    heapWindowBytes,
+                                    admission.getOfferBytes(peerId),
+                                    admission.getOfferHeadroomBytes(peerId),
+                                    roundsFit),
+                            actors.streams.selectCommonRules(actors.log.getRules(), List.of(peerId)),
+                            getPeerCount());
             if (update != null) {
                 actors.streams.send(
                         peerId,
@@ -99,6 +121,32 @@ final class FlowController {
                                 .build());
             }
         }
+    }
+
+    /** Keeps the last of this organization's memory at a home for small pledges and for the subjects that use little. */
+    private @Nullable ApiError checkPressure(
+            String homeId, String subject, PledgeTerms terms, @Nullable FlowWindows windows) {
+        OfferPressure pressure = windows != null ? windows.getSendPressure() : getLocalPressure(homeId);
+        if (pressure == OfferPressure.OFFER_PRESSURE_UNSPECIFIED) {
+            return null;
+        }
+        boolean isLarge = OfferMemory.computeConditionCharge(terms) > MAX_SMALL_CONDITION_BYTES;
+        boolean isHeavy = actors.escrow.isHeavySubject(homeId, subject);
+        boolean isRefused = pressure == OfferPressure.OFFER_PRESSURE_HIGH ? isLarge || isHeavy : isLarge && isHeavy;
+        return isRefused
+                ? ApiErrors.create(
+                        ERROR_CODE_OVERLOADED,
+                        "the round's home, " + homeId + ", has no memory for more pledges "
+                                + (isLarge ? "with large conditions" : "of subject=" + subject)
+                                + "; retry after its rounds have settled")
+                : null;
+    }
+
+    private OfferPressure getLocalPressure(String homeId) {
+        RoundAdmission admission = actors.rounds.getAdmission();
+        return homeId.equals(actors.organizationId) && actors.log.getRules().has(Feature.OFFER_PRESSURE)
+                ? FlowWindows.computePressure(admission.getOfferBytes(homeId), admission.getOfferHeadroomBytes(homeId))
+                : OfferPressure.OFFER_PRESSURE_UNSPECIFIED;
     }
 
     private long updateRemainingHeapBytes() {

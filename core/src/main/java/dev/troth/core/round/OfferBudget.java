@@ -65,6 +65,10 @@ final class OfferBudget {
         return usedBytes;
     }
 
+    long getUsedBytes(String ownerId) {
+        return getCounter(ownerId)[0];
+    }
+
     void charge(RoundActor round, String ownerId, int charge) {
         round.getCharges().add(round.getAudience().findIndex(ownerId), charge);
         add(ownerId, charge);

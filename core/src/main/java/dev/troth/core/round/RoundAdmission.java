@@ -15,18 +15,17 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Offer;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a home takes a round or an offer, and accounts for their memory until the round settles. */
 public final class RoundAdmission {
-    /** A home may always have 1,024 undecided rounds, so that one peer without memory cannot stop the federation. */
-    private static final long MIN_UNDECIDED_BYTES = 512 << 10;
-
     private final String organizationId;
     private final EventLog log;
     private final Streams streams;
@@ -35,13 +34,14 @@ public final class RoundAdmission {
     private final Map<String, Long> usedBytesByOpener = new HashMap<>();
 
     private final OfferBudget offerBudget;
-    private long undecidedBytes;
+    private final Announcements announcements;
     private int peerCount = 1;
 
     RoundAdmission(String organizationId, EventLog log, Streams streams, long maxRoundBytes, long maxOfferBytes) {
         this.organizationId = organizationId;
         this.log = log;
         this.streams = streams;
+        announcements = new Announcements(log, streams);
         budget = new RoundBudget(maxRoundBytes);
         offerBudget = new OfferBudget(maxOfferBytes);
     }
@@ -80,7 +80,7 @@ public final class RoundAdmission {
                     "the unsettled rounds of subject=" + caller.getSubject() + " have reached their share of "
                             + budget.describeLimit(homeCount));
         }
-        String exhaustedId = undecidedBytes < MIN_UNDECIDED_BYTES ? null : findExhaustedMember(audience);
+        String exhaustedId = announcements.findBlockingMember(audience);
         if (exhaustedId != null) {
             return Refusals.refuse(
                     ERROR_CODE_OVERLOADED,
@@ -107,22 +107,29 @@ public final class RoundAdmission {
         budget.addRound(round.getTerms());
         chargeOpener(round, 1);
         offerBudget.addRound(round);
-        undecidedBytes += round.getOutcome() == null ? RoundBudget.estimateBytes(round.getTerms()) : 0;
+        announcements.addStoredRound(round);
     }
 
-    /** Takes every event of a round. */
+    /** Takes every event of a round, before its messages are sent. */
     void updateCharges(RoundActor round, RoundEvent event) {
         if (event.hasOpened()) {
             budget.addRound(round.getTerms());
             chargeOpener(round, 1);
-            chargeAudience(round, 1);
         } else if (event.hasDecided()) {
-            chargeAudience(round, -1);
+            announcements.endRound(round);
         } else if (event.hasSettled()) {
             budget.removeRound(round.getTerms());
             chargeOpener(round, -1);
             offerBudget.removeRound(round);
         }
+    }
+
+    void announceRound(RoundActor round, StreamMessage announce) {
+        announcements.announceRound(round, announce, peerCount);
+    }
+
+    void sendDeferredAnnouncements(Consumer<RoundActor> markChanged) {
+        announcements.sendDeferred(peerCount, markChanged);
     }
 
     /** Returns the estimated peak memory of the unsettled rounds and their pledges. */
@@ -141,6 +148,10 @@ public final class RoundAdmission {
         return offerBudget.getHeadroomBytes(ownerId);
     }
 
+    public long getOfferBytes(String ownerId) {
+        return offerBudget.getUsedBytes(ownerId);
+    }
+
     /** A refusal is final, so an offer that flow control has admitted is accepted beyond the budget. */
     private boolean tryReserveMemory(RoundActor round, String ownerId, int charge) {
         if (ownerId.equals(organizationId) && log.getRules().has(Feature.FLOW_CONTROL)) {
@@ -151,29 +162,6 @@ public final class RoundAdmission {
                 ? offerBudget.canAdmit(round, ownerId, charge)
                 : offerBudget.fitsRound(round, charge)
                         && (getOfferHeadroomBytes(ownerId) > 0 || windows.tryAddExcessOffer(charge, peerCount));
-    }
-
-    /** Returns a member of {@code audience} whose window for announcements is full, or null. */
-    private @Nullable String findExhaustedMember(Audience audience) {
-        for (String memberId : audience.getOrganizationIds()) {
-            FlowWindows windows = streams.findFlowWindows(memberId, log.getRules());
-            if (windows != null && !windows.canSendAnnouncement()) {
-                return memberId;
-            }
-        }
-        return null;
-    }
-
-    /** Counts the round's announcements if {@code sign} is 1, and its outcomes if -1. */
-    private void chargeAudience(RoundActor round, int sign) {
-        long bytes = sign * RoundBudget.estimateBytes(round.getTerms());
-        undecidedBytes += bytes;
-        for (String memberId : round.getAudience().getOrganizationIds()) {
-            FlowWindows windows = streams.findFlowWindows(memberId, log.getRules());
-            if (windows != null) {
-                windows.addSentRoundBytes(bytes);
-            }
-        }
     }
 
     /** Adds the round to its opener's bytes if {@code sign} is 1, and removes it if -1. */

@@ -30,6 +30,8 @@ public enum Feature {
 
     /** Owners grant kW and the home selects the pledges. Probes replace Confirm, and there are no votes or locks. */
     GRANT_CLOSING(4),
+    /** Announcements have a window at any heap. A full one delays the member's announcement, and refuses no round. */
+    DEFERRED_ANNOUNCEMENTS(4),
 
     // These follow the version of the block, in a round of any version. A sender uses their fields only if the
     // receiver has certified that version too.
@@ -112,6 +114,8 @@ public enum Feature {
 
     /** A receiver limits its peers' offers and announcements to its memory, which a block's {@code max_charged_bytes} bounds. */
     FLOW_CONTROL(3),
+    /** Before a home pauses an owner, that owner refuses its largest pledges and its heaviest subjects. */
+    OFFER_PRESSURE(4),
 
     /** A block can have {@code behind_stall}. */
     STALL_BLOCKS(3),

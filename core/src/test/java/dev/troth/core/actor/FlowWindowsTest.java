@@ -2,12 +2,15 @@ package dev.troth.core.actor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.FlowControl;
 import dev.troth.proto.FlowControlRow;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlowWindowsTest {
     private static final long WINDOW_BYTES = 64 << 10;
@@ -18,8 +21,12 @@ class FlowWindowsTest {
     private final Queue<Long> roundMessages = new ArrayDeque<>();
     private final Queue<FlowControl> updates = new ArrayDeque<>();
 
-    @Test
-    void losesNoWindowWhenOutcomesCrossReleases() {
+    private boolean isDeferrable;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losesNoWindowWhenOutcomesCrossReleases(boolean hasDeferrableRounds) {
+        isDeferrable = hasDeferrableRounds;
         var random = new SplittableRandom(1);
         int undecidedCount = 0;
         for (int trial = 0; trial < 1_000; trial++) {
@@ -49,25 +56,41 @@ class FlowWindowsTest {
 
     @Test
     void refusesTheExcessOfAPeerThatIgnoresItsWindow() {
-        receiver.updateReceiveLimits(WINDOW_BYTES, 0, /* roundsFit= */ false);
+        updateReceiver(WINDOW_BYTES, 0, /* roundsFit= */ false);
 
         assertThat(receiver.tryAddExcessOffer(2 * WINDOW_BYTES, 1)).isTrue();
         assertThat(receiver.tryAddExcessOffer(1, 1)).isFalse();
 
-        receiver.updateReceiveLimits(WINDOW_BYTES, 2 << 20, /* roundsFit= */ true);
+        updateReceiver(WINDOW_BYTES, 2 << 20, /* roundsFit= */ true);
         assertThat(receiver.tryAddExcessOffer(1, 1)).isTrue();
     }
 
+    private FlowControl updateReceiver(long windowBytes, long offerHeadroomBytes, boolean roundsFit) {
+        return receiver.updateReceiveLimits(
+                new FlowWindows.ReceiverMemory(windowBytes, 0, offerHeadroomBytes, roundsFit),
+                isDeferrable ? Rules.VERSION_4 : Rules.VERSION_3,
+                1);
+    }
+
     private void sendRoundMessage(long bytes) {
-        sender.addSentRoundBytes(bytes);
+        if (bytes > 0) {
+            sender.addSentRound(bytes, isDeferrable);
+        } else {
+            sender.removeSentRounds(-bytes);
+        }
         roundMessages.add(bytes);
     }
 
     private void executeReceiverBlock(long windowBytes, boolean roundsFit) {
         if (!roundMessages.isEmpty()) {
-            receiver.addReceivedRoundBytes(roundMessages.remove());
+            long bytes = roundMessages.remove();
+            if (bytes > 0) {
+                receiver.addReceivedRound(bytes, isDeferrable);
+            } else {
+                receiver.removeReceivedRounds(-bytes);
+            }
         }
-        FlowControl update = receiver.updateReceiveLimits(windowBytes, Long.MAX_VALUE, roundsFit);
+        FlowControl update = updateReceiver(windowBytes, Long.MAX_VALUE, roundsFit);
         if (update != null) {
             updates.add(update);
         }

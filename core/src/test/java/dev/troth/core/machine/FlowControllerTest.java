@@ -19,29 +19,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.codec.PledgeTermsCodec;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
-import dev.troth.proto.Caller;
-import dev.troth.proto.Command;
-import dev.troth.proto.Condition;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
-import dev.troth.proto.RoundTerms;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FlowControllerTest extends Scenario {
-    private static final long BUDGET_BYTES = 2 << 20;
-    private static final long WINDOW_BYTES = 64 << 10;
-
-    private int nameCount;
+@ParameterizedClass
+@EnumSource(names = {"VERSION_3", "VERSION_4"})
+class FlowControllerTest extends FlowScenario {
+    FlowControllerTest(Rules rules) {
+        super(rules);
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"home", "east"})
@@ -50,7 +46,8 @@ class FlowControllerTest extends Scenario {
         int admittedCount = fillHome(ownerId);
 
         assertThat(listAnswerCodes()).hasSize(admittedCount).containsOnly(ERROR_CODE_UNSPECIFIED);
-        assertThat(getChargedBytes("home")).isBetween(BUDGET_BYTES, BUDGET_BYTES + WINDOW_BYTES);
+        long limitBytes = initialRules.has(Feature.OFFER_PRESSURE) ? BUDGET_BYTES * 3 / 4 : BUDGET_BYTES;
+        assertThat(getChargedBytes("home")).isBetween(limitBytes, limitBytes + WINDOW_BYTES);
         assertThat(getRefusal(submitPledge("home:second", "excess", createFirm(ownerId + ":plant", 1)))
                         .getCode())
                 .isEqualTo(ERROR_CODE_OVERLOADED);
@@ -67,6 +64,7 @@ class FlowControllerTest extends Scenario {
         int inFlightCount = countAdmitted(
                 "west", AGENT, 1_000, () -> createSubmit("home:second", createName(), createFirm("west:plant", 1)));
         int localCount = fillHome("home");
+        federation.getOrganization("home").maxChargedBytes = getChargedBytes("home");
 
         federation.runUntil(START + 61_000);
 
@@ -111,32 +109,6 @@ class FlowControllerTest extends Scenario {
         assertThat(countConditionalPledgesInWindow((806L << 20) / 16 / 59)).isBetween(800, 1_000);
     }
 
-    @Test
-    void limitsAnnouncementsToHalfOfTheReceiversBudget() {
-        setBudget("east");
-
-        openRoundsUntilRefused(createRoundTerms(1));
-
-        assertThat(getChargedBytes("east")).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES / 2 + WINDOW_BYTES);
-        openRound("home:without-east", createRoundTerms(1).addAudience("west"));
-        federation.runUntil(DEADLINE + 1_000);
-        openRoundsUntilRefused(createRoundTerms(1).setDeadlineMillis(START + HOUR));
-        assertThat(getChargedBytes("east")).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES / 2 + WINDOW_BYTES);
-    }
-
-    /** Passes while the fault exists: the home has not learned of the smaller heap. */
-    @Test
-    @Tag("known-issue")
-    void storesTheRoundsThatWereAnnouncedBeforeItsHeapWasKnown() {
-        federation.isolate("east", START + 1_000);
-        setBudget("east");
-        countAdmitted("home", OPERATOR, 5_000, () -> createOpen("home:" + createName(), createRoundTerms(1)));
-
-        federation.runUntil(START + 2_000);
-
-        assertThat(getChargedBytes("east")).isEqualTo(5_000 * 512).isGreaterThan(BUDGET_BYTES);
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 1_023})
     void ownersEstimateCoversTheHomesCharge(int leafCount) {
@@ -156,6 +128,39 @@ class FlowControllerTest extends Scenario {
                                 PledgeTermsCodec.encodeOptions(terms.build()).size())
                         + OfferMemory.computeConditionCharge(terms.build()))
                 .isGreaterThanOrEqualTo(OfferMemory.computeCharge(offer));
+    }
+
+    @Nested
+    class RoundsOfVersion3 extends FlowScenario {
+        RoundsOfVersion3() {
+            super(Rules.VERSION_3);
+        }
+
+        @Test
+        void limitsAnnouncementsToHalfOfTheReceiversBudget() {
+            setBudget("east");
+
+            openRoundsUntilRefused(createRoundTerms(1));
+
+            assertThat(getChargedBytes("east")).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES / 2 + WINDOW_BYTES);
+            openRound("home:without-east", createRoundTerms(1).addAudience("west"));
+            federation.runUntil(DEADLINE + 1_000);
+            openRoundsUntilRefused(createRoundTerms(1).setDeadlineMillis(START + HOUR));
+            assertThat(getChargedBytes("east")).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES / 2 + WINDOW_BYTES);
+        }
+
+        /** Passes while the fault exists: the home has not learned of the smaller heap. */
+        @Test
+        @Tag("known-issue")
+        void storesTheRoundsThatWereAnnouncedBeforeItsHeapWasKnown() {
+            federation.isolate("east", START + 1_000);
+            setBudget("east");
+            countAdmitted("home", OPERATOR, 5_000, () -> createOpen("home:" + createName(), createRoundTerms(1)));
+
+            federation.runUntil(START + 2_000);
+
+            assertThat(getChargedBytes("east")).isEqualTo(5_000 * 512).isGreaterThan(BUDGET_BYTES);
+        }
     }
 
     @Nested
@@ -192,78 +197,5 @@ class FlowControllerTest extends Scenario {
         gate.addConditionsBuilder().setTotalAtLeastKw(800_000);
         gate.addConditionsBuilder().setRequiresPledge("west:" + "n".repeat(36));
         return countAdmitted("east", AGENT, 10_000, () -> createSubmit("home:peak", createName(), terms));
-    }
-
-    private void setBudget(String organizationId) {
-        federation.getOrganization(organizationId).maxChargedBytes = BUDGET_BYTES;
-        federation.storeCheckpoints();
-        federation.runFor(REPLY_MILLIS);
-    }
-
-    private void openRoundsAtSmallHome() {
-        setBudget("home");
-        putResources(1_000_000, "home:plant", "east:plant", "west:plant");
-        openRound("home:first", createRoundTerms(1).setDeadlineMillis(START + HOUR));
-        openRound("home:second", createRoundTerms(1).setDeadlineMillis(START + HOUR));
-    }
-
-    /** Pledges to the first round until a whole batch is refused, and returns how many were admitted. */
-    private int fillHome(String ownerId) {
-        PledgeTerms.Builder terms = createLargeTerms(ownerId);
-        return repeatUntilRefused(ownerId, AGENT, 10, () -> createSubmit("home:first", createName(), terms));
-    }
-
-    private static PledgeTerms.Builder createLargeTerms(String ownerId) {
-        Condition.Builder condition = Condition.newBuilder();
-        for (int index = 1; index <= 100; index++) {
-            condition.getAnyOfBuilder().addConditionsBuilder().setTotalAtLeastKw(index);
-        }
-        return createFirm(ownerId + ":plant", 1).setCondition(condition);
-    }
-
-    private void openRoundsUntilRefused(RoundTerms.Builder terms) {
-        repeatUntilRefused("home", OPERATOR, 100, () -> createOpen("home:" + createName(), terms));
-    }
-
-    private int repeatUntilRefused(String organizationId, Caller caller, int batchSize, Supplier<Command> commands) {
-        int totalCount = 0;
-        for (int batch = 0, admittedCount = 1; batch < 100 && admittedCount > 0; batch++) {
-            admittedCount = countAdmitted(organizationId, caller, batchSize, commands);
-            totalCount += admittedCount;
-            federation.runFor(REPLY_MILLIS);
-        }
-        return totalCount;
-    }
-
-    /** Executes {@code count} commands in one block. Each must succeed or get OVERLOADED. */
-    private int countAdmitted(String organizationId, Caller caller, int count, Supplier<Command> commands) {
-        List<ErrorCode> codes = federation
-                .executeCommands(
-                        organizationId,
-                        caller,
-                        Stream.generate(commands).limit(count).toList())
-                .results()
-                .getFirst()
-                .stream()
-                .map(result -> getRefusal(result).getCode())
-                .toList();
-        assertThat(codes).isSubsetOf(ERROR_CODE_UNSPECIFIED, ERROR_CODE_OVERLOADED);
-        return (int) codes.stream().filter(ERROR_CODE_UNSPECIFIED::equals).count();
-    }
-
-    /** An acceptance has the code UNSPECIFIED. */
-    private List<ErrorCode> listAnswerCodes() {
-        return federation.getOrganization("home").events.stream()
-                .filter(event -> event.getRound().hasOfferAnswered())
-                .map(event -> event.getRound().getOfferAnswered().getRefusal().getCode())
-                .toList();
-    }
-
-    private long getChargedBytes(String organizationId) {
-        return federation.executeCommands(organizationId, AGENT, List.of()).chargedBytes();
-    }
-
-    private String createName() {
-        return "n" + nameCount++;
     }
 }
