@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;
+import dev.troth.proto.Event;
 import dev.troth.proto.LockState;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Round;
@@ -150,8 +151,12 @@ class BudgetTest extends ResourceScenario {
         federation.runUntil(DEADLINE + 9_000);
 
         assertThat(federation.getOrganization("east").events)
-                .filteredOn(event -> event.getEscrow().getPledgeName().equals("other")
-                        && event.getEscrow().getLockChanged().getState() == LockState.LOCK_STATE_RECALLED)
+                .map(Event::getEscrow)
+                .filteredOn(event -> (event.getPledgeName().equals("other")
+                                && event.getLockChanged().getState() == LockState.LOCK_STATE_RECALLED)
+                        || (event.getRoundId().equals("west:other")
+                                && event.getGrantReported().getKeepKw()
+                                        < event.getGrantReported().getGrantedKw()))
                 .hasSize(expectedRecallCount);
     }
 

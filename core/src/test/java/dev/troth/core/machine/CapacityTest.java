@@ -206,7 +206,7 @@ class CapacityTest extends Scenario {
         assertThat(federation.getOrganization("east").sent.get("home"))
                 .flatMap(message -> message.getVotes().getTakenList())
                 .filteredOn(vote -> vote.getTakenByCount() == 1)
-                .hasSize(100);
+                .hasSize(initialRules.has(Feature.GRANT_CLOSING) ? 0 : 100);
     }
 
     @Test

@@ -15,6 +15,8 @@ import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.LockState.LOCK_STATE_TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.proto.Command;
@@ -28,10 +30,18 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One resource that backs thousands of rounds, all of which close at one deadline. */
+@ParameterizedClass
+@EnumSource(names = {"VERSION_3", "VERSION_4"})
 class CrowdedResourceTest extends Scenario {
     private static final int ROUND_COUNT = 6_000;
+
+    CrowdedResourceTest(Rules rules) {
+        super(rules);
+    }
 
     @Test
     void spreadsTheAnswersToALongLockQueueOverBlocks() {
@@ -53,6 +63,18 @@ class CrowdedResourceTest extends Scenario {
 
         federation.runUntil(DEADLINE + 3_000);
 
+        if (initialRules.has(Feature.GRANT_CLOSING)) {
+            System.out.println("DBG "
+                    + federation.getOrganization("east").events.stream()
+                            .filter(e -> e.getEscrow().getRoundId().length() > 0)
+                            .collect(Collectors.groupingBy(
+                                    e -> (e.getTimeMillis() - DEADLINE) + " "
+                                            + e.getEscrow().getKindCase(),
+                                    TreeMap::new,
+                                    Collectors.counting()))
+                    + federation.getOrganization("east").rulesByHeight.size() + " "
+                    + federation.getOrganization("home").rulesByHeight.size());
+        }
         Map<Long, Long> takenCountByHeight = federation.getOrganization("east").events.stream()
                 .filter(event -> event.getEscrow().getLockChanged().getState() == LOCK_STATE_TAKEN)
                 .collect(Collectors.groupingBy(Event::getHeight, TreeMap::new, Collectors.counting()));

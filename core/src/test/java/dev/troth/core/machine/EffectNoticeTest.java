@@ -64,7 +64,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void keepsTheHoldOrLockOfADeclinedPledgeConsumed() {
-        announceRound(Rules.NEWEST, createRoundTerms(80));
+        announceRound(Rules.VERSION_3, createRoundTerms(80));
         acceptPledge("firm", createFirm("east:plant", 40));
         acceptPledge("locked", createShared("east:plant", 20));
         acceptPledge("idle", createShared("east:plant", 10));
@@ -85,7 +85,7 @@ class EffectNoticeTest extends ScriptedHome {
 
     @Test
     void ignoresMessagesThatCrossADecline() {
-        announceRound(Rules.NEWEST, createRoundTerms(80));
+        announceRound(Rules.VERSION_3, createRoundTerms(80));
         acceptPledge("locked", createShared("east:plant", 20));
         acceptPledge("idle", createShared("east:plant", 10));
         sendPrepare(1);

@@ -64,6 +64,9 @@ class EscrowRebuildTest {
                 EscrowEvent.KindCase.WITHDRAW_REQUESTED,
                 EscrowEvent.KindCase.WITHDRAW_ANSWERED,
                 EscrowEvent.KindCase.LOCK_CHANGED,
+                EscrowEvent.KindCase.GRANT_REQUESTED,
+                EscrowEvent.KindCase.GRANT_REPORTED,
+                EscrowEvent.KindCase.GRANT_ENDED,
                 EscrowEvent.KindCase.RESOLVED,
                 EscrowEvent.KindCase.EFFECT_ISSUED,
                 EscrowEvent.KindCase.EFFECT_RESPONDED,
@@ -91,9 +94,10 @@ class EscrowRebuildTest {
         }
     }
 
-    /** An even seed starts with the newest rules. With an odd one, each organization upgrades at a random height. */
+    /** An even seed starts with its last rules. With an odd one, each organization upgrades at a random height. */
     private static List<TestFederation> runWorkloads(long seed, Predicate<Event> rebuildFilter) {
-        Rules initialRules = seed % 2 == 0 ? Rules.NEWEST : Rules.VERSION_1;
+        Rules lastRules = seed % 4 < 2 ? Rules.NEWEST : Rules.VERSION_3;
+        Rules initialRules = seed % 2 == 0 ? lastRules : Rules.VERSION_1;
         RandomWorkload contended = new RandomWorkload(seed, initialRules);
         IrregularWorkload irregular = new IrregularWorkload(seed, initialRules);
         List<TestFederation> federations = List.of(contended.federation, irregular.federation);
@@ -101,7 +105,8 @@ class EscrowRebuildTest {
         for (TestFederation federation : federations) {
             for (TestOrganization organization : federation.getOrganizations()) {
                 long upgradeHeight = random.nextInt(2, MAX_UPGRADE_HEIGHT);
-                List.of(Rules.values()).forEach(rules -> organization.upgradeHeights.put(rules, upgradeHeight));
+                EnumSet.range(Rules.VERSION_1, lastRules)
+                        .forEach(rules -> organization.upgradeHeights.put(rules, upgradeHeight));
                 organization.rebuildFilter = rebuildFilter;
             }
         }

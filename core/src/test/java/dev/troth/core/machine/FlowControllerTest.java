@@ -19,7 +19,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.codec.PledgeTermsCodec;
-import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.Offer;
@@ -37,24 +36,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FlowControllerTest extends FlowScenario {
     FlowControllerTest(Rules rules) {
         super(rules);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"home", "east"})
-    void refusesPledgesAsRetryableUntilTheHomeHasMemory(String ownerId) {
-        openRoundsAtSmallHome();
-        int admittedCount = fillHome(ownerId);
-
-        assertThat(listAnswerCodes()).hasSize(admittedCount).containsOnly(ERROR_CODE_UNSPECIFIED);
-        long limitBytes = initialRules.has(Feature.OFFER_PRESSURE) ? BUDGET_BYTES * 3 / 4 : BUDGET_BYTES;
-        assertThat(getChargedBytes("home")).isBetween(limitBytes, limitBytes + WINDOW_BYTES);
-        assertThat(getRefusal(submitPledge("home:second", "excess", createFirm(ownerId + ":plant", 1)))
-                        .getCode())
-                .isEqualTo(ERROR_CODE_OVERLOADED);
-
-        federation.execute("home", OPERATOR, createCancel("home:first"));
-        federation.runFor(2 * REPLY_MILLIS);
-        submitAccepted("home:second", "excess", createFirm(ownerId + ":plant", 1));
     }
 
     @Test
@@ -134,6 +115,23 @@ class FlowControllerTest extends FlowScenario {
     class RoundsOfVersion3 extends FlowScenario {
         RoundsOfVersion3() {
             super(Rules.VERSION_3);
+        }
+
+        @ParameterizedTest
+        @ValueSource(strings = {"home", "east"})
+        void refusesPledgesAsRetryableUntilTheHomeHasMemory(String ownerId) {
+            openRoundsAtSmallHome();
+            int admittedCount = fillHome(ownerId);
+
+            assertThat(listAnswerCodes()).hasSize(admittedCount).containsOnly(ERROR_CODE_UNSPECIFIED);
+            assertThat(getChargedBytes("home")).isBetween(BUDGET_BYTES, BUDGET_BYTES + WINDOW_BYTES);
+            assertThat(getRefusal(submitPledge("home:second", "excess", createFirm(ownerId + ":plant", 1)))
+                            .getCode())
+                    .isEqualTo(ERROR_CODE_OVERLOADED);
+
+            federation.execute("home", OPERATOR, createCancel("home:first"));
+            federation.runFor(2 * REPLY_MILLIS);
+            submitAccepted("home:second", "excess", createFirm(ownerId + ":plant", 1));
         }
 
         @Test

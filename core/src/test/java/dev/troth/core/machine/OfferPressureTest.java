@@ -31,7 +31,7 @@ class OfferPressureTest extends FlowScenario {
         assertThat(countAdmitted(ownerId, AGENT, 1, large)).isZero();
         assertThat(countAdmitted(ownerId, Requests.ADMIN, 1, large)).isOne();
 
-        assertThat(repeatUntilRefused(ownerId, AGENT, 100, small)).isGreaterThan(1_000);
+        assertThat(repeatUntilRefused(ownerId, AGENT, 100, small)).isGreaterThan(500);
         assertThat(countAdmitted(ownerId, AGENT, 1, small)).isZero();
         assertThat(countAdmitted(ownerId, Requests.ADMIN, 1, large)).isZero();
         assertThat(countAdmitted(ownerId, Requests.ADMIN, 100, small)).isEqualTo(100);

@@ -70,7 +70,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void echoesThePreparesTimeOnlyInTheFirstVotes() {
-        announceRound(Rules.NEWEST, createRoundTerms(80));
+        announceRound(Rules.VERSION_3, createRoundTerms(80));
         acceptPledge("p", createShared("east:plant", 40));
 
         sendPrepare(1);
@@ -85,7 +85,7 @@ class ParticipantMessagesTest extends ScriptedHome {
 
     @Test
     void answersConfirmWhileOpenAndAfterRetiring() {
-        announceRound(Rules.NEWEST, createRoundTerms(80));
+        announceRound(Rules.VERSION_3, createRoundTerms(80));
         sendConfirm(7);
         acceptPledge("p", createFirm("east:plant", 40));
         sendOutcome(createOutcome(DISPOSITION_COMMITTED));

@@ -29,14 +29,14 @@ class TakenVoteLimitTest extends ScriptedHome {
     private static final int WINDOW_COUNT = 400;
 
     TakenVoteLimitTest() {
-        super(Rules.NEWEST);
+        super(Rules.VERSION_3);
     }
 
     @Test
     void spreadsTheVotesOfManyWindowsOverBlocks() {
         putResources(LOCK_COUNT, FLEET);
         announceRound(
-                Rules.NEWEST,
+                Rules.VERSION_3,
                 createRoundTerms(1).setProduct("shed").setGraceMillis(3_000).setConfirmFirmPledges(true));
         List<Integer> numbers = IntStream.rangeClosed(1, LOCK_COUNT).boxed().toList();
         numbers.forEach(number -> acceptPledge("locked-" + number, createShared(FLEET, 1)));

@@ -7,6 +7,7 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundStatus;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +19,10 @@ class VoteBatchSizeTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final String TAKING_ROUND = "east:" + "t".repeat(64);
     private static final int PLEDGE_COUNT = 64_000;
+
+    VoteBatchSizeTest() {
+        super(Rules.VERSION_3);
+    }
 
     @Test
     void spreadsTheTakenVotesOfOneRequestOverBlocks() {
