@@ -63,22 +63,20 @@ class CrowdedResourceTest extends Scenario {
 
         federation.runUntil(DEADLINE + 3_000);
 
-        if (initialRules.has(Feature.GRANT_CLOSING)) {
-            System.out.println("DBG "
-                    + federation.getOrganization("east").events.stream()
-                            .filter(e -> e.getEscrow().getRoundId().length() > 0)
-                            .collect(Collectors.groupingBy(
-                                    e -> (e.getTimeMillis() - DEADLINE) + " "
-                                            + e.getEscrow().getKindCase(),
-                                    TreeMap::new,
-                                    Collectors.counting()))
-                    + federation.getOrganization("east").rulesByHeight.size() + " "
-                    + federation.getOrganization("home").rulesByHeight.size());
-        }
         Map<Long, Long> takenCountByHeight = federation.getOrganization("east").events.stream()
-                .filter(event -> event.getEscrow().getLockChanged().getState() == LOCK_STATE_TAKEN)
+                .filter(event -> event.getEscrow().getLockChanged().getState() == LOCK_STATE_TAKEN
+                        || (event.getEscrow().hasGrantReported()
+                                && event.getEscrow().getGrantReported().getAttainableKw() == 0))
                 .collect(Collectors.groupingBy(Event::getHeight, TreeMap::new, Collectors.counting()));
-        assertThat(takenCountByHeight.values()).containsExactly(4_000L, ROUND_COUNT - 4_001L);
+        if (initialRules.has(Feature.GRANT_CLOSING)) {
+            // A pass visits every grant, so it also reports to all. Each round gets one earlier report.
+            assertThat(takenCountByHeight.values()).containsExactly(ROUND_COUNT - 1L);
+            assertThat(federation.getOrganization("east").events)
+                    .filteredOn(event -> event.getEscrow().hasGrantReported())
+                    .hasSize(2 * ROUND_COUNT - 1);
+        } else {
+            assertThat(takenCountByHeight.values()).containsExactly(4_000L, ROUND_COUNT - 4_001L);
+        }
         assertThat(listEffects("east")).extracting(Effect::getRoundId).containsExactly("home:round-0");
         assertThat(getHeldKw("east:battery")).isZero();
         assertThat(federation.getOrganization("home").listInvalidMessageReasons())
