@@ -56,6 +56,35 @@ tests:
       - {alertname: TrothEffectNotice, eval_time: 40m, exp_alerts: []}
       - {alertname: TrothRoundLostCapacity, eval_time: 40m, exp_alerts: []}
 
+  - name: a warning alerts for 15 minutes, at its owner by reason and at the round's home, but its clearing does not
+    interval: 10m
+    input_series:
+      - series: 'troth_last_warning_time_seconds{organization="north", reason="HOME_UNREACHABLE"}'
+        values: 0 0 1190 1190 1190
+      - series: 'troth_last_warning_time_seconds{organization="north", reason="CLEARED"}'
+        values: 0 0 1195 1195 2390
+      - series: 'troth_last_warning_time_seconds{organization="north", reason="UNACKNOWLEDGED"}'
+        values: 0x4
+      - series: 'troth_last_round_warning_time_seconds{organization="south"}'
+        values: 0 0 1190 1190 1190
+    alert_rule_test:
+      - alertname: TrothEffectWarning
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {organization: north, reason: HOME_UNREACHABLE, severity: warning}
+            exp_annotations:
+              summary: A committed effect of north got a HOME_UNREACHABLE warning
+              description: GET /v1/effects?include_warnings=true lists it, and shows whether it was cleared.
+      - alertname: TrothRoundUnacknowledged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {organization: south, severity: warning}
+            exp_annotations:
+              summary: An effect of a finalized round of south was not acknowledged in time
+              description: GET /v1/rounds?decided=true shows its assured_kw and unconfirmed_organizations.
+      - {alertname: TrothEffectWarning, eval_time: 40m, exp_alerts: []}
+      - {alertname: TrothRoundUnacknowledged, eval_time: 40m, exp_alerts: []}
+
   - name: one unacknowledged message alerts, although an isolated replica has not seen it
     interval: 1m
     input_series:

@@ -112,6 +112,20 @@ groups:
           summary: "A finalized round of {{ $labels.organization }} will deliver less than it committed"
           description: "GET /v1/rounds?decided=true shows its remaining_kw."
 
+      - alert: TrothEffectWarning
+        expr: time() - max by (organization, reason) (troth_last_warning_time_seconds{reason!="CLEARED"}) < 15 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A committed effect of {{ $labels.organization }} got a {{ $labels.reason }} warning"
+          description: "GET /v1/effects?include_warnings=true lists it, and shows whether it was cleared."
+
+      - alert: TrothRoundUnacknowledged
+        expr: time() - max by (organization) (troth_last_round_warning_time_seconds) < 15 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: "An effect of a finalized round of {{ $labels.organization }} was not acknowledged in time"
+          description: "GET /v1/rounds?decided=true shows its assured_kw and unconfirmed_organizations."
+
       - alert: TrothConflictingCertificates
         expr: max by (organization, peer) (troth_peer_conflicts) > 0
         labels: {severity: critical}

@@ -10,6 +10,7 @@ import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.protocol.json.Json;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Option;
 /** {@code troth effects}. */
 @Command(
         name = "effects",
-        description = "Print the effect feed: what this organization's resources must deliver, and notices.")
+        description = "Print the effect feed: what this organization's resources must deliver, notices and warnings.")
 public final class EffectsCommand extends ClientCommand {
     private static final Duration FOLLOW_WAIT = Duration.ofSeconds(10);
 
@@ -35,6 +36,9 @@ public final class EffectsCommand extends ClientCommand {
     @Option(names = "--follow", description = "Keep waiting for new effects.")
     boolean follow;
 
+    @Option(names = "--include-warnings", description = "With --json, also print warnings. Text always has them.")
+    boolean includeWarnings;
+
     @Override
     protected @Nullable Reference getSubject() {
         return resource;
@@ -44,6 +48,7 @@ public final class EffectsCommand extends ClientCommand {
     protected int execute(TrothClient client) {
         var request = ListEffectsRequest.newBuilder()
                 .setResource(resource == null ? "" : resolveId(resource))
+                .setIncludeWarnings(includeWarnings || !json)
                 .setWaitMillis(follow ? FOLLOW_WAIT.toMillis() : 0);
         String nextCursor = cursor;
         do {
@@ -55,6 +60,9 @@ public final class EffectsCommand extends ClientCommand {
             for (EffectNotice notice : page.getNoticesList()) {
                 // The wrapper keeps a script from reading a notice's kw and window as those of an effect.
                 getOut().println(json ? "{\"notice\":" + Json.print(notice) + "}" : describe(notice));
+            }
+            for (EffectWarning warning : page.getWarningsList()) {
+                getOut().println(json ? "{\"warning\":" + Json.print(warning) + "}" : describe(warning));
             }
             nextCursor = page.getNextCursor();
         } while (!getOut().checkError() && (follow || !nextCursor.equals(request.getAfter())));
@@ -68,18 +76,38 @@ public final class EffectsCommand extends ClientCommand {
             case NOTICE_REASON_DECLINED -> "it was declined, so do not deliver it";
             case NOTICE_REASON_EXPIRED -> "its window had ended, so do not deliver it";
             case NOTICE_REASON_CONDITION_LOST -> "its condition no longer holds";
-            case NOTICE_REASON_TARGET_LOST -> "its round is below the target";
+            // With the other reasons, remaining_kw can be only a bound.
+            case NOTICE_REASON_TARGET_LOST ->
+                "its round is below the target, with " + formatPower(notice.getRemainingKw()) + " of "
+                        + formatPower(notice.getTargetKw());
             case NOTICE_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + notice.getReasonValue();
         };
-        // remaining_kw omits the declines that the home has not answered, such as the one in this notice.
-        return Text.sanitize("NOTICE about %s on %s: %s; %s has at most %s, target %s"
+        return Text.sanitize("NOTICE about %s on %s: %s; round %s"
+                .formatted(notice.getEffectId(), notice.getResource(), explanation, notice.getRoundId()));
+    }
+
+    private static String describe(EffectWarning warning) {
+        String explanation = switch (warning.getReason()) {
+            case WARNING_REASON_HOME_UNREACHABLE -> "the round's home does not answer, so no notice can arrive";
+            case WARNING_REASON_UNACKNOWLEDGED -> "the round's home has no acknowledgement of it";
+            case WARNING_REASON_CONDITION_AT_RISK -> "its condition needs an effect that is not acknowledged";
+            case WARNING_REASON_TARGET_AT_RISK -> "its round needs an effect that is not acknowledged";
+            case WARNING_REASON_CLEARED -> "cleared, the previous warning no longer applies";
+            case WARNING_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + warning.getReasonValue();
+        };
+        return Text.sanitize("WARNING about %s on %s: %s; round %s%s%s"
                 .formatted(
-                        notice.getEffectId(),
-                        notice.getResource(),
+                        warning.getEffectId(),
+                        warning.getResource(),
                         explanation,
-                        notice.getRoundId(),
-                        formatPower(notice.getRemainingKw()),
-                        formatPower(notice.getTargetKw())));
+                        warning.getRoundId(),
+                        warning.hasAssuredKw()
+                                ? " has " + formatPower(warning.getAssuredKw()) + " assured, target "
+                                        + formatPower(warning.getTargetKw())
+                                : "",
+                        warning.getUnconfirmedOrganizationsCount() == 0
+                                ? ""
+                                : "; unconfirmed: " + String.join(", ", warning.getUnconfirmedOrganizationsList())));
     }
 
     private static String describe(Effect effect) {

@@ -44,6 +44,7 @@ public final class RoundText {
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
         }
+        line.append(formatWarnings(round));
         return Text.sanitize(line.toString());
     }
 
@@ -56,6 +57,20 @@ public final class RoundText {
         return " (" + formatPower(round.getRemainingKw()) + " remain" + (isBelowTarget ? ", BELOW TARGET)" : ")");
     }
 
+    /** Returns nothing unless a warning is in force. */
+    static String formatWarnings(Round round) {
+        return (round.getUnconfirmedOrganizationsCount() == 0
+                        ? ""
+                        : "; WARNING: " + formatPower(round.getAssuredKw()) + " assured, no acknowledgement from "
+                                + String.join(", ", round.getUnconfirmedOrganizationsList()))
+                + (round.getHomeUnreachable() ? "; WARNING: the home is unreachable" : "");
+    }
+
+    /** Requires {@code assured_kw}. */
+    static String formatAssured(Round round) {
+        return "Assured by acknowledgements: " + formatPower(round.getAssuredKw());
+    }
+
     /** Away from the round's home, {@code pledged_kw} covers only the reporting organization's pledges. */
     static String formatPledgedScope(Round round, String organizationId) {
         return Identifiers.getOrganizationId(round.getId()).equals(organizationId) ? "" : " by " + organizationId;
@@ -64,6 +79,9 @@ public final class RoundText {
     static void print(Round round, String organizationId, PrintWriter out) {
         out.println(summarize(round, organizationId));
         out.println(Text.formatTerms(round.getTerms()));
+        if (round.hasAssuredKw()) {
+            out.println(formatAssured(round));
+        }
         if (round.getReceiptWithheld()) {
             out.println(
                     "The outcome is not verified: its receipt has other agents' terms, so this token does not get it.");

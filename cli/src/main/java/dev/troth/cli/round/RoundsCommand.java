@@ -43,7 +43,9 @@ public final class RoundsCommand extends ClientCommand {
                         formatEnum(round.getStatus()),
                         formatPower(round.getTerms().getTargetKw()),
                         decided
-                                ? formatPower(round.getCommittedKw()) + RoundText.formatRemainder(round)
+                                ? formatPower(round.getCommittedKw())
+                                        + RoundText.formatRemainder(round)
+                                        + RoundText.formatWarnings(round)
                                 : formatPower(round.getPledgedKw())
                                         + RoundText.formatPledgedScope(round, getOrganizationId()),
                         Times.formatTime(round.getTerms().getDeadlineMillis()));

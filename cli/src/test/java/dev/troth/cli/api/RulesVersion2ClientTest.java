@@ -80,7 +80,7 @@ class RulesVersion2ClientTest {
         assertThat(commands.succeed("effects --resource " + line))
                 .containsSubsequence(
                         "delivers 300 MW", "NOTICE about " + line, "condition no longer holds", "declined");
-        assertThat(commands.succeed("effects --resource " + plant)).contains(round + " has at most 850 MW");
+        assertThat(commands.succeed("effects --json --resource " + plant)).contains("\"remaining_kw\":0,");
         assertThat(commands.succeed("effects --json --resource " + line).lines().skip(1))
                 .hasSize(2)
                 .allMatch(entry -> entry.startsWith("{\"notice\":{"));

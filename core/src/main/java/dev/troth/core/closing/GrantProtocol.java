@@ -1,5 +1,6 @@
 package dev.troth.core.closing;
 
+import dev.troth.core.round.DecidedEvaluation;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.round.HomeContext;
@@ -17,7 +18,7 @@ public enum GrantProtocol implements RoundProtocol {
     @Override
     public @Nullable RoundEvent decideNextEvent(RoundActor round, HomeContext home) {
         if (round.getOutcome() != null) {
-            return RoundProtocol.of(Rules.VERSION_3).decideNextEvent(round, home);
+            return new DecidedEvaluation(round, home.freshness()).decideNextEvent();
         }
         return home.nowMillis() < round.getDeadlineMillis()
                 ? EarlyGrants.decideNextEvent(round, home)
@@ -27,7 +28,7 @@ public enum GrantProtocol implements RoundProtocol {
     @Override
     public Wait beginWait(RoundActor round, HomeContext home, PeerProbes probes) {
         if (round.getOutcome() != null) {
-            return RoundProtocol.of(Rules.VERSION_3).beginWait(round, home, probes);
+            return new DecidedEvaluation(round, home.freshness()).beginWait(probes);
         }
         return round.isOpen() ? EarlyGrants.beginWait(round, home, probes) : ClosingWait.beginWait(round, home, probes);
     }

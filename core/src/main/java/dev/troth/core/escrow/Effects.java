@@ -15,6 +15,7 @@ import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Outcome;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,14 +30,44 @@ final class Effects {
     private final long remainingKw;
     private final List<PledgeChange> changes = new ArrayList<>();
     private @Nullable LostConditions withheld;
+    private boolean hasHomeNotice;
+    /** {@link Participation#getMinRemainingKw} after the changes so far. */
+    private long minRemainingKw;
 
     /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
     Effects(Participation round, long remainingKw) {
         this.round = round;
         this.remainingKw = remainingKw;
+        minRemainingKw = round.getMinRemainingKw();
     }
 
+    /** For a round that has not applied {@code outcome} yet. */
+    Effects(Participation round, Outcome outcome) {
+        this.round = round;
+        remainingKw = outcome.getSummary().getCommittedKw();
+        minRemainingKw = remainingKw - outcome.getConditionalKw();
+    }
+
+    /** Returns the part of the round's kW without a condition that a notice for {@code reason} cancels. */
+    static long getCancelledUnconditionalKw(OwnPledge pledge, NoticeReason reason, long committedKw) {
+        boolean isCancelled = reason == NOTICE_REASON_DECLINED || reason == NOTICE_REASON_EXPIRED;
+        return isCancelled && pledge.getCountedKw() > 0 && !pledge.getTerms().hasCondition() ? committedKw : 0;
+    }
+
+    /** Call it before any of the changes is applied. */
     List<PledgeChange> getChanges() {
+        if (hasHomeNotice || !round.getRules().has(Feature.NOTICE_LOWER_BOUND)) {
+            return changes;
+        }
+        // Only the home knows the other conditions, so assume that all of them are lost.
+        long statedKw = Math.max(0, minRemainingKw);
+        changes.replaceAll(change -> change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
+                        && notice.getReason() != NOTICE_REASON_TARGET_LOST
+                ? new PledgeChange(
+                        change.pledge(),
+                        new PledgeEvent.Noticed(
+                                notice.toBuilder().setRemainingKw(statedKw).build()))
+                : change);
         return changes;
     }
 
@@ -52,7 +83,7 @@ final class Effects {
             return;
         }
         if (pledge.isDeclined()) {
-            addNotice(pledge, NOTICE_REASON_DECLINED);
+            addCancellation(pledge, NOTICE_REASON_DECLINED, resolution.committedKw());
         } else if (resolution.detail() == null || !resolution.detail().getDeferred()) {
             addDueEffect(pledge, resolution.committedKw(), block);
         }
@@ -71,7 +102,7 @@ final class Effects {
     void addResponse(OwnPledge pledge, EffectResponded response, BlockContext block) {
         addEvent(pledge, new PledgeEvent.Responded(response));
         if (response.getResponse() == EFFECT_RESPONSE_DECLINED && block.rules().has(Feature.EFFECT_NOTICES)) {
-            addNotice(pledge, NOTICE_REASON_DECLINED);
+            addCancellation(pledge, NOTICE_REASON_DECLINED, pledge.getCommittedKw());
         }
     }
 
@@ -101,6 +132,7 @@ final class Effects {
 
     /** Adds the events for a Notice, which names the {@code lost} pledges and which the round has not applied yet. */
     void addLosses(List<OwnPledge> lost) {
+        hasHomeNotice = true;
         BitSet lostIndexes = new BitSet();
         for (OwnPledge pledge : lost) {
             lostIndexes.set(pledge.getIndex());
@@ -132,7 +164,7 @@ final class Effects {
                     new PledgeEvent.Responded(EffectResponded.newBuilder()
                             .setResponse(EFFECT_RESPONSE_EXPIRED)
                             .build()));
-            addNotice(pledge, NOTICE_REASON_EXPIRED);
+            addCancellation(pledge, NOTICE_REASON_EXPIRED, kw);
             return;
         }
         if (withheld != null && withheld.indexes().get(pledge.getIndex())) {
@@ -171,6 +203,11 @@ final class Effects {
 
     private boolean missesTarget(long kw) {
         return kw < round.getTerms().getTargetKw();
+    }
+
+    private void addCancellation(OwnPledge pledge, NoticeReason reason, long committedKw) {
+        addNotice(pledge, reason);
+        minRemainingKw -= getCancelledUnconditionalKw(pledge, reason, committedKw);
     }
 
     private void addNotice(OwnPledge pledge, NoticeReason reason) {

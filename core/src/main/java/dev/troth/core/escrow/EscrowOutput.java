@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,8 +12,12 @@ import java.util.List;
  *
  * @param answeredPledges those whose offer or withdrawal the home answered
  */
-public record EscrowOutput(List<PledgeView> answeredPledges, List<IssuedEffect> effects, List<EffectNotice> notices) {
+public record EscrowOutput(
+        List<PledgeView> answeredPledges,
+        List<IssuedEffect> effects,
+        List<EffectNotice> notices,
+        List<EffectWarning> warnings) {
     EscrowOutput() {
-        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 }

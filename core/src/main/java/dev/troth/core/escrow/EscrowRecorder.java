@@ -125,11 +125,17 @@ final class EscrowRecorder {
 
     void recordDecision(Participation round, MessageDecision decision) {
         List<OwnPledge> delayedDeclines = List.of();
+        WarningState previousWarnings = round.getWarningState();
         for (ParticipationEvent event : decision.participationEvents()) {
             if (event.hasClosingObserved() || event.hasOutcomeApplied()) {
                 delayedDeclines = EscrowMessages.listDelayedDeclines(round, log.getRules());
             }
             participations.recordEvent(round, event);
+        }
+        if (!round.getWarningState().equals(previousWarnings)) {
+            round.getPledges()
+                    .runWithoutCachingPages(() ->
+                            output.warnings().addAll(round.getWarningState().listChanges(round, previousWarnings)));
         }
         messages.sendDeclines(round, delayedDeclines);
         for (GrantChange change : decision.grantChanges()) {
@@ -242,7 +248,13 @@ final class EscrowRecorder {
                 output.effects()
                         .add(new IssuedEffect(
                                 round.getId(), resource.getId(), pledge.getName(), kw, round.getWindow(), late));
-            case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
+            case PledgeEvent.Noticed(NoticeIssued notice) -> {
+                output.notices().add(pledge.describeNotice(notice));
+                if (round.getRules().has(Feature.NOTICE_LOWER_BOUND)) {
+                    round.addUncertainKw(
+                            Effects.getCancelledUnconditionalKw(pledge, notice.getReason(), pledge.getCommittedKw()));
+                }
+            }
             default -> {}
         }
     }

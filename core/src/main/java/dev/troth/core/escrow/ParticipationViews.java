@@ -10,6 +10,7 @@ import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import dev.troth.proto.Warning;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -37,6 +38,13 @@ public final class ParticipationViews {
         if (round.hasNotice()) {
             view.setRemainingKw(round.getRemainingKw());
         }
+        WarningState state = round.getWarningState();
+        Warning warning = state.warning();
+        if (warning != null) {
+            view.setAssuredKw(round.getAssuredKw())
+                    .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());
+        }
+        view.setHomeUnreachable(state.homeUnreachable());
         return view.setStatus(outcome.getStatus())
                 .setCommittedKw(outcome.getCommittedKw())
                 .setAbortReason(outcome.getAbortReason())

@@ -59,11 +59,11 @@ final class Actors {
                 machineRow.getDecidedRoundCount(),
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 liveRounds::add);
-        escrow = new EscrowHost(store, log, streams, resources, participations, liveRounds);
+        escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
     }
 
     long getChargedBytes() {
-        return rounds.getAdmission().getChargedBytes() + participations.getChargedBytes() + escrow.getChargedBytes();
+        return rounds.getAdmission().getChargedBytes() + rounds.getWarnings().getChargedBytes() + participations.getChargedBytes() + escrow.getChargedBytes();
     }
 
     long getNextTimerMillis() {
@@ -73,6 +73,7 @@ final class Actors {
     void captureChanges(long height, List<RowSource> sources) {
         organization.captureChanges(sources);
         rounds.getTable().captureChanges(height, sources);
+rounds.getWarnings().captureChanges(sources);
         participations.captureChanges(height, sources);
         escrow.captureChanges(height, sources);
     }

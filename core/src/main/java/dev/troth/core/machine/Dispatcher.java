@@ -99,6 +99,9 @@ final class Dispatcher {
         } else {
             fireRoundTimers(cancelledPledgeCount);
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
+            long warningWork = input.throttlesTimers() ? THROTTLED_TIMER_WORK : BASE_TIMER_WORK;
+            actors.rounds.getWarnings().fireTimers(warningWork);
+            actors.escrow.monitorHomes(warningWork);
         }
         actors.escrow.pruneCommitments();
     }

@@ -89,6 +89,7 @@ final class InputPreparer {
                     ACTIVATE,
                     CONFIRM,
                     NOTICE,
+                    WARNING,
                     GRANT_REQUESTS,
                     CONTROL,
                     PROBE,

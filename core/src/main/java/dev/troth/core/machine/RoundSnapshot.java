@@ -52,8 +52,8 @@ final class RoundSnapshot implements RoundView {
             pledges = ParticipationViews.addOwnEffects(
                     actors.resources, participation, accepted, firstIndex + 1, accepted.getCapturedEndIndex());
         }
-        completion = round != null && needsSolver(participation, firstIndex, limit)
-                ? RoundViews.captureHoldingKw(round)
+        completion = round != null && needsSolver(round, firstIndex, limit)
+                ? RoundViews.captureSolvedKw(round)
                 : UnaryOperator.identity();
         visitedPledgeCount = countVisitedPledges(participation, round, firstIndex, limit);
         view = summary.build();
@@ -97,7 +97,7 @@ final class RoundSnapshot implements RoundView {
 
     private static int countVisitedPledges(
             Participation participation, @Nullable RoundActor round, int firstIndex, int limit) {
-        if (round != null && needsSolver(participation, firstIndex, limit)) {
+        if (round != null && needsSolver(round, firstIndex, limit)) {
             return RoundViews.estimateSolverWork(round);
         }
         int count =
@@ -116,8 +116,8 @@ final class RoundSnapshot implements RoundView {
     }
 
     /** Solving for every page would make reading a round quadratic in its size. */
-    private static boolean needsSolver(Participation participation, int firstIndex, int limit) {
-        return limit > 0 && firstIndex == 0 && participation.getOutcome() == null;
+    private static boolean needsSolver(RoundActor round, int firstIndex, int limit) {
+        return limit > 0 && firstIndex == 0 && RoundViews.hasSolvedKw(round);
     }
 
     private static @Nullable RoundActor findRoundActor(Actors actors, Participation participation) {

@@ -108,6 +108,7 @@ public final class StateMachine {
                 pledges.answeredPledges(),
                 pledges.effects(),
                 pledges.notices(),
+                pledges.warnings(),
                 actors.participations.endBlock(),
                 getNextTimerMillis(),
                 nextKeySet,
@@ -117,10 +118,13 @@ public final class StateMachine {
 
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
-        return Math.min(getNextProtocolTimerMillis(), actors.escrow.getNextPruningMillis(rules));
+        long warningMillis =
+                Math.min(actors.rounds.getWarnings().getNextTimerMillis(), actors.escrow.getNextMonitoringMillis(timeMillis));
+        return Math.min(
+                getNextProtocolTimerMillis(), Math.min(warningMillis, actors.escrow.getNextPruningMillis(rules)));
     }
 
-    /** Returns the first of the timers that can send a message. */
+    /** Returns the first of the timers that closing, settling and the streams need. */
     long getNextProtocolTimerMillis() {
         long heartbeatMillis =
                 actors.rounds.getScheduler().isAnyGraceRunning() ? timeMillis + HEARTBEAT_MILLIS : TimerQueue.NEVER;

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 /** Decides which rounds a block evaluates, within the block's work limit. */
 public final class RoundScheduler {
     /** The fixed cost of evaluating a round, in the unit of the work bound: one pledge. */
-    private static final int EVALUATION_COST = 10;
+    static final int EVALUATION_COST = 10;
 
     private final EventLog log;
     private final ActorTable<RoundActor> rounds;

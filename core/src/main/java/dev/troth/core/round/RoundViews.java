@@ -2,11 +2,13 @@ package dev.troth.core.round;
 
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
+import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** What only the home knows about a round. */
@@ -55,15 +57,15 @@ public final class RoundViews {
         return round.getPledges().size();
     }
 
-    /** Returns the work of {@link #captureHoldingKw}, in plain pledges. */
+    /** Returns the work of {@link #captureSolvedKw}, in plain pledges. */
     public static int estimateSolverWork(RoundActor round) {
         return round.getPledges().estimateSolverWork();
     }
 
-    /** Returns a function that adds the kW whose conditions hold now. It runs the solver, and any thread may call it. */
-    public static UnaryOperator<Round> captureHoldingKw(RoundActor round) {
+    /** Returns a function that adds {@code holding_kw} or {@code assured_kw}. It runs the solver, and any thread may call it. */
+    public static UnaryOperator<Round> captureSolvedKw(RoundActor round) {
         if (round.getOutcome() != null) {
-            return UnaryOperator.identity();
+            return captureAssuredKw(round);
         }
         if (round.isClosingWithGrants()) {
             long possibleKw = round.getClosingState().computePossibleKw();
@@ -82,6 +84,31 @@ public final class RoundViews {
             Solver solver = pledges.compileSolver(terms, rules);
             BitSet holding = solver.solve(PledgeSets.select(pledges.size(), pledges::isActive));
             return view.toBuilder().setHoldingKw(solver.getTotalKw(holding)).build();
+        };
+    }
+
+    /** Returns whether {@link #captureSolvedKw} adds anything. */
+    public static boolean hasSolvedKw(RoundActor round) {
+        return round.getOutcome() == null || round.findAssurance() != null;
+    }
+
+    private static UnaryOperator<Round> captureAssuredKw(RoundActor round) {
+        Assurance current = round.findAssurance();
+        if (current == null) {
+            return UnaryOperator.identity();
+        }
+        Assurance assurance = new Assurance(current.toRow());
+        AcceptedPledges pledges = round.getPledges().createSnapshot();
+        Supplier<Selection> selections = round.captureSelection(pledges);
+        return view -> {
+            BitSet acknowledged = assurance.selectAcknowledged(pledges);
+            if (acknowledged.isEmpty()) {
+                return view.toBuilder().setAssuredKw(0).build();
+            }
+            Selection selection = selections.get();
+            return view.toBuilder()
+                    .setAssuredKw(selection.getTotalKw(selection.solve(acknowledged)))
+                    .build();
         };
     }
 }

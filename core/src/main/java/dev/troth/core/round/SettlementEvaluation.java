@@ -21,7 +21,7 @@ final class SettlementEvaluation {
         Settlement settlement = round.getSettlement();
         // A notice comes first, because it cancels the deferred effects that have lost their condition.
         if (settlement.isNoticeDue()) {
-            return decideNotice(round);
+            return decideNotice(round, getSelection(round));
         }
         if (!settlement.getDeferred().isEmpty()) {
             RoundEvent timeout = ConfirmationRules.decideTimeout(round, blockRules, nowMillis, discontinuityMillis);
@@ -42,8 +42,7 @@ final class SettlementEvaluation {
         return RoundEvent.newBuilder().setActivated(activation).build();
     }
 
-    private static RoundEvent decideNotice(RoundActor round) {
-        Selection selection = getSelection(round);
+    static RoundEvent decideNotice(RoundActor round, Selection selection) {
         BitSet undeclined =
                 PledgeSets.subtract(selection.getMembers(), round.getPledges().selectDeclined());
         BitSet holding = selection.solve(undeclined);
@@ -94,7 +93,7 @@ final class SettlementEvaluation {
     }
 
     /** As at the decision, an effect may rest on {@code holding} and on its own organization, which need not be fresh. */
-    private static BitSet findActivatable(
+    static BitSet findActivatable(
             RoundActor round, Rules blockRules, Selection selection, BitSet holding, boolean isNearWindowEnd) {
         BitSet activatable = selectActivatable(round, selection, holding, isNearWindowEnd);
         if (!blockRules.has(Feature.INDEPENDENT_ACTIVATION) || !round.getRules().has(Feature.FRESH_CONFIRMATION)) {

@@ -135,6 +135,11 @@ public enum Feature {
     /** The TAKEN votes of one block have a bounded size. Further ones follow in later blocks. */
     BOUNDED_VOTE_BYTES(3),
 
+    /** A finalized round warns of effects that are not acknowledged, and an owner of a home that does not answer. */
+    WARNINGS(4),
+    /** A notice that precedes the home's answer has a lower bound as its {@code remaining_kw}. */
+    NOTICE_LOWER_BOUND(4),
+
     /** A revoked token admits no organization, although the API accepted the command before the revocation. */
     AUTHENTICATED_ADMISSIONS(3),
     /** An admin's put with a stale version leaves an agent's limits in force only if it repeats the admin's last put. */

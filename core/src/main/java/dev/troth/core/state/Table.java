@@ -38,6 +38,9 @@ public enum Table {
     RETIRED_ROUND(0x0C),
     ACCEPTED_PLEDGE_CHUNK(0x0D),
     GRANT(0x0E),
+    WARNING_TIMER(0x14),
+    UNSTARTED_ROUND(0x15),
+    UNREACHABLE_ROUND(0x16),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

@@ -4,6 +4,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RoundUpdate;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredPledges this organization's pledges whose offer or withdrawal the home answered in this block
  * @param effects one for each {@code effect_issued} event, in the same order
  * @param notices in the order of their events; in the feed, they follow the effects of the same block
+ * @param warnings in the order of their events; in the feed, they follow the notices of the same block
  * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
@@ -33,6 +35,7 @@ public record BlockOutput(
         List<PledgeView> answeredPledges,
         List<IssuedEffect> effects,
         List<EffectNotice> notices,
+        List<EffectWarning> warnings,
         List<RoundUpdate> roundUpdates,
         long nextTimerMillis,
         @Nullable KeySet nextKeySet,

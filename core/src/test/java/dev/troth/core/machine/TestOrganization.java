@@ -24,6 +24,7 @@ import dev.troth.proto.Block;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
@@ -56,6 +57,7 @@ final class TestOrganization {
     final RecordedBlocks blocks;
     final MemoryStateStore store = new MemoryStateStore();
     final List<EffectNotice> notices = new ArrayList<>();
+    final List<EffectWarning> warnings = new ArrayList<>();
     /** Covers what block headers and state digests certify: the events, the messages and the rows. */
     final CRC32C outputChecksum = new CRC32C();
 
@@ -162,6 +164,7 @@ final class TestOrganization {
         }
         blocks.addBlock(rules, deliveries, output);
         notices.addAll(output.notices());
+        warnings.addAll(output.warnings());
         output.effects().forEach(effect -> effects.add(effect.toProto()));
         assertThat(output.events().list(Event.KindCase.ESCROW))
                 .filteredOn(event -> event.getEscrow().hasEffectIssued())
@@ -247,6 +250,7 @@ final class TestOrganization {
                 answered,
                 output.effects(),
                 output.notices(),
+                output.warnings(),
                 output.chargedBytes(),
                 output.nextTimerMillis());
     }

@@ -61,7 +61,12 @@ final class EffectReads {
     private record FeedView(Access access, long end, long height) {}
 
     private record Poll(
-            Caller caller, String resourceId, int limit, long deadlineNanos, CompletionStage<?> callEnded) {}
+            Caller caller,
+            String resourceId,
+            int limit,
+            boolean includesWarnings,
+            long deadlineNanos,
+            CompletionStage<?> callEnded) {}
 
     EffectReads(
             Environment environment,
@@ -88,7 +93,10 @@ final class EffectReads {
         BlockOutput output = block.output();
         output.effects().forEach(effect -> waiters.signal(effect.resourceId()));
         output.notices().forEach(notice -> waiters.signal(notice.getResource()));
-        if (!output.effects().isEmpty() || !output.notices().isEmpty()) {
+        output.warnings().forEach(warning -> waiters.signal(warning.getResource()));
+        if (!output.effects().isEmpty()
+                || !output.notices().isEmpty()
+                || !output.warnings().isEmpty()) {
             waiters.signal(ANY_RESOURCE);
         }
         AgentGrants.listPuts(block).forEach(put -> signalAgents(put.addedAgents()));
@@ -110,8 +118,13 @@ final class EffectReads {
         if (!request.getResource().isEmpty()) {
             Parameters.requireId("resource", request.getResource());
         }
-        var poll =
-                new Poll(caller, request.getResource(), limit, environment.getMonotonicNanos() + waitNanos, callEnded);
+        var poll = new Poll(
+                caller,
+                request.getResource(),
+                limit,
+                request.getIncludeWarnings(),
+                environment.getMonotonicNanos() + waitNanos,
+                callEnded);
         return readView(poll, request.getStale()).thenCompose(view -> {
             // A stale read may reach a replica that is behind the one that issued the cursor.
             if (!request.getStale() && cursor.isAfter(feed.getCount(), view.height())) {
@@ -122,7 +135,7 @@ final class EffectReads {
     }
 
     private CompletableFuture<ListEffectsResponse> readOrWait(Poll poll, FeedCursor cursor, FeedView view) {
-        return CompletableFuture.completedFuture(new FeedPage(poll.limit()))
+        return CompletableFuture.completedFuture(new FeedPage(poll.limit(), poll.includesWarnings()))
                 .thenComposeAsync(
                         page -> {
                             FeedCursor next = fillPage(page, poll.caller().getSubject(), cursor, view);
@@ -219,7 +232,7 @@ final class EffectReads {
             if (cursor.isAfter(feed.getCount(), replica.getHistory().getCertifiedHeight())) {
                 return false;
             }
-            FeedPage page = new FeedPage(1);
+            FeedPage page = new FeedPage(1, poll.includesWarnings());
             position.set(feed.read(position.get(), Long.MAX_VALUE, resourceIds, page));
             return !page.isEmpty();
         };

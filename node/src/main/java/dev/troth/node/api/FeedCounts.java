@@ -3,51 +3,74 @@ package dev.troth.node.api;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.NoticeReason;
+import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.WarningReason;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the blocks that this process has executed added to the effect feed.
  *
  * @param lastLateEffectMillis the time of the last block with a late effect, or 0
- * @param notices has an entry for each reason that has occurred
- * @param roundNotices those that this organization sent as a round's home, which reach its feed only if it has pledged
  */
 public record FeedCounts(
         long effectCount,
         long lateEffectCount,
         long lastLateEffectMillis,
-        Map<NoticeReason, NoticeCount> notices,
-        NoticeCount roundNotices) {
-    public static final FeedCounts NONE = new FeedCounts(0, 0, 0, Map.of(), new NoticeCount(0, 0));
+        Reports<NoticeReason> notices,
+        Reports<WarningReason> warnings) {
+    public static final FeedCounts NONE =
+            new FeedCounts(0, 0, 0, new Reports<>(Map.of(), Count.ZERO), new Reports<>(Map.of(), Count.ZERO));
 
-    /** {@code lastMillis} is the time of the last block with such a notice, or 0. */
-    public record NoticeCount(long count, long lastMillis) {}
+    /** {@code lastMillis} is the time of the last block that raised {@code count}, or 0. */
+    public record Count(long count, long lastMillis) {
+        static final Count ZERO = new Count(0, 0);
 
-    public NoticeCount getNoticeCount(NoticeReason reason) {
-        return notices.getOrDefault(reason, new NoticeCount(0, 0));
+        Count add(Count later) {
+            return later.count == 0 ? this : new Count(count + later.count, later.lastMillis);
+        }
     }
 
-    FeedCounts addBlock(BlockOutput output, long roundNoticeCount) {
-        if (output.effects().isEmpty() && output.notices().isEmpty() && roundNoticeCount == 0) {
-            return this;
+    /**
+     * The notices or the warnings.
+     *
+     * @param byReason has an entry for each reason that has occurred in the feed
+     * @param sentAsHome those that this organization sent as a round's home, which reach its feed only if it has pledged
+     */
+    public record Reports<R>(Map<R, Count> byReason, Count sentAsHome) {
+        public Count getCount(R reason) {
+            return byReason.getOrDefault(reason, Count.ZERO);
         }
+
+        Reports<R> addBlock(Stream<R> reasons, long sentCount, long timeMillis) {
+            Map<R, Count> counts = new HashMap<>(byReason);
+            reasons.forEach(reason -> counts.merge(reason, new Count(1, timeMillis), Count::add));
+            return new Reports<>(counts, sentAsHome.add(new Count(sentCount, timeMillis)));
+        }
+    }
+
+    /** {@code homeEvents} are the block's participation events in the rounds whose home is this organization. */
+    FeedCounts addBlock(BlockOutput output, List<ParticipationEvent> homeEvents) {
         long lateCount = output.effects().stream().filter(IssuedEffect::late).count();
-        Map<NoticeReason, NoticeCount> noticeCounts = new HashMap<>(notices);
-        for (EffectNotice notice : output.notices()) {
-            noticeCounts.merge(
-                    notice.getReason(),
-                    new NoticeCount(1, output.timeMillis()),
-                    (earlier, later) -> new NoticeCount(earlier.count() + 1, later.lastMillis()));
-        }
         return new FeedCounts(
                 effectCount + output.effects().size(),
                 lateEffectCount + lateCount,
                 lateCount > 0 ? output.timeMillis() : lastLateEffectMillis,
-                noticeCounts,
-                roundNoticeCount == 0
-                        ? roundNotices
-                        : new NoticeCount(roundNotices.count() + roundNoticeCount, output.timeMillis()));
+                notices.addBlock(
+                        output.notices().stream().map(EffectNotice::getReason),
+                        homeEvents.stream()
+                                .filter(ParticipationEvent::hasNoticeReceived)
+                                .count(),
+                        output.timeMillis()),
+                warnings.addBlock(
+                        output.warnings().stream().map(EffectWarning::getReason),
+                        homeEvents.stream()
+                                .filter(event -> event.getWarningReceived().getUnconfirmedOrganizationsCount() > 0)
+                                .count(),
+                        output.timeMillis()));
     }
 }

@@ -47,6 +47,7 @@ import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
@@ -380,11 +381,12 @@ public final class TrothService {
         if (outcomes.hasSubscribers()) {
             outcomes.publish(roundEvents);
         }
-        long roundNoticeCount = roundEvents.stream()
-                .filter(event -> event.getParticipation().hasNoticeReceived()
-                        && Identifiers.getOrganizationId(event.getActorId()).equals(replica.getOrganizationId()))
-                .count();
-        feedCounts = feedCounts.addBlock(block.output(), roundNoticeCount);
+        List<ParticipationEvent> homeEvents = roundEvents.stream()
+                .filter(event ->
+                        Identifiers.getOrganizationId(event.getActorId()).equals(replica.getOrganizationId()))
+                .map(Event::getParticipation)
+                .toList();
+        feedCounts = feedCounts.addBlock(block.output(), homeEvents);
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
                 access.endRevokedCalls();

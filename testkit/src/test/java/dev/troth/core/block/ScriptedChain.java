@@ -63,6 +63,7 @@ public final class ScriptedChain {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Long.MAX_VALUE,
                 nextKeySet,
                 /* chargedBytes= */ 0,

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.StoredEffect;
 import dev.troth.proto.StoredEffects;
 import java.io.UncheckedIOException;
@@ -37,16 +38,19 @@ final class EffectChunk {
         StoredEffect round = StoredEffect.getDefaultInstance();
         for (StoredEffect stored : parseEffects()) {
             round = stored.hasWindow() ? stored : round;
-            entries.add(
-                    stored.hasNotice()
-                            ? new FeedEntry.OfNotice(stored.getNotice())
-                            : new FeedEntry.OfEffect(new IssuedEffect(
-                                    round.getRoundId(),
-                                    stored.getResourceId(),
-                                    stored.getPledgeName(),
-                                    stored.getKw(),
-                                    round.getWindow(),
-                                    stored.getLate())));
+            if (stored.hasNotice()) {
+                entries.add(new FeedEntry.OfNotice(stored.getNotice()));
+            } else if (stored.hasWarning()) {
+                entries.add(new FeedEntry.OfWarning(stored.getWarning()));
+            } else {
+                entries.add(new FeedEntry.OfEffect(new IssuedEffect(
+                        round.getRoundId(),
+                        stored.getResourceId(),
+                        stored.getPledgeName(),
+                        stored.getKw(),
+                        round.getWindow(),
+                        stored.getLate())));
+            }
         }
         return entries;
     }
@@ -81,6 +85,12 @@ final class EffectChunk {
         void add(EffectNotice notice) {
             int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
             output.writeMessage(StoredEffect.NOTICE_FIELD_NUMBER, notice);
+            output.endMessage(mark);
+        }
+
+        void add(EffectWarning warning) {
+            int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
+            output.writeMessage(StoredEffect.WARNING_FIELD_NUMBER, warning);
             output.endMessage(mark);
         }
 

@@ -6,6 +6,7 @@ import dev.troth.core.view.IssuedEffect;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,13 +15,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every effect and notice of this organization, numbered from 0 in log order, so a position means the same on every
+ * Every effect, notice and warning of this organization, numbered from 0 in log order, so a position means the same on every
  * replica. An entry is in memory from its block until its checkpoint is stored, and in the store from then on.
  * Thread-safe.
  */
 public final class EffectFeed implements Projection {
     /** An index lookup for one resource takes about as long as scanning this many effects. */
     private static final int SCANNED_EFFECTS_PER_RESOURCE = 16;
+
+    /** Skipped warnings never fill a page, so nothing else bounds a selection. */
+    private static final int MAX_SELECTION_SIZE = 32_768;
 
     private final EffectRows rows;
     /** Consecutive, and never empty. Only the last one grows. */
@@ -56,8 +60,10 @@ public final class EffectFeed implements Projection {
         long scanLength = (long) resourceIds.size() * SCANNED_EFFECTS_PER_RESOURCE;
         long scanEnd = scanLength < EffectChunk.MAX_ENTRY_COUNT ? start : start + scanLength;
         long next = scan(start, Math.min(count, scanEnd), resourceIds::contains, page);
-        // Notices take no part of the limit, so one selection may not fill the page.
-        for (int limit = page.getMissingEffectCount(); next < count && !page.isFull(); limit *= 2) {
+        // Notices and warnings take no part of the limit, so one selection may not fill the page.
+        for (int limit = page.getMissingEffectCount();
+                next < count && !page.isFull();
+                limit = Math.min(2 * limit, MAX_SELECTION_SIZE)) {
             List<Long> sequences = selectSequences(next, count, resourceIds, limit);
             for (long sequence : sequences) {
                 page.add(readEntry(sequence));
@@ -72,13 +78,19 @@ public final class EffectFeed implements Projection {
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        append(block.height(), block.output().effects(), block.output().notices());
+        append(
+                block.height(),
+                block.output().effects(),
+                block.output().notices(),
+                block.output().warnings());
     }
 
-    synchronized void append(long blockHeight, List<IssuedEffect> effects, List<EffectNotice> notices) {
+    synchronized void append(
+            long blockHeight, List<IssuedEffect> effects, List<EffectNotice> notices, List<EffectWarning> warnings) {
         height = blockHeight;
         effects.forEach(segments.getLast()::add);
         notices.forEach(segments.getLast()::add);
+        warnings.forEach(segments.getLast()::add);
     }
 
     @Override

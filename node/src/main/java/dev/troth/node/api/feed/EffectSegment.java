@@ -3,6 +3,7 @@ package dev.troth.node.api.feed;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -65,6 +66,11 @@ final class EffectSegment {
     void add(EffectNotice notice) {
         lastChunk.add(notice);
         countEntry(notice.getResource());
+    }
+
+    void add(EffectWarning warning) {
+        lastChunk.add(warning);
+        countEntry(warning.getResource());
     }
 
     private void countEntry(String resourceId) {

@@ -2,6 +2,7 @@ package dev.troth.node.api.feed;
 
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 
 /** What one position of the feed holds. */
 sealed interface FeedEntry {
@@ -18,6 +19,13 @@ sealed interface FeedEntry {
         @Override
         public String getResourceId() {
             return notice.getResource();
+        }
+    }
+
+    record OfWarning(EffectWarning warning) implements FeedEntry {
+        @Override
+        public String getResourceId() {
+            return warning.getResource();
         }
     }
 }

@@ -2,26 +2,32 @@ package dev.troth.node.api.feed;
 
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
 
 /** Collects the entries of one response. Not thread-safe. */
 public final class FeedPage {
     static final int MAX_NOTICE_COUNT = 10_000;
+    static final int MAX_WARNING_COUNT = 10_000;
 
     private final ListEffectsResponse.Builder response = ListEffectsResponse.newBuilder();
     private final int effectLimit;
+    private final boolean includesWarnings;
 
-    /** Notices do not count toward {@code effectLimit}: a client may take a page with fewer effects for the last. */
-    public FeedPage(int effectLimit) {
+    /** Only effects count toward {@code effectLimit}: a client may take a page with fewer effects for the last. */
+    public FeedPage(int effectLimit, boolean includesWarnings) {
+        this.includesWarnings = includesWarnings;
         this.effectLimit = effectLimit;
     }
 
     public boolean isEmpty() {
-        return response.getEffectsCount() == 0 && response.getNoticesCount() == 0;
+        return response.getEffectsCount() == 0 && response.getNoticesCount() == 0 && response.getWarningsCount() == 0;
     }
 
     public boolean isFull() {
-        return getMissingEffectCount() == 0 || response.getNoticesCount() == MAX_NOTICE_COUNT;
+        return getMissingEffectCount() == 0
+                || response.getNoticesCount() == MAX_NOTICE_COUNT
+                || response.getWarningsCount() == MAX_WARNING_COUNT;
     }
 
     public ListEffectsResponse toResponse(String nextCursor) {
@@ -36,6 +42,11 @@ public final class FeedPage {
         switch (entry) {
             case FeedEntry.OfEffect(IssuedEffect effect) -> response.addEffects(effect.toProto());
             case FeedEntry.OfNotice(EffectNotice notice) -> response.addNotices(notice);
+            case FeedEntry.OfWarning(EffectWarning warning) -> {
+                if (includesWarnings) {
+                    response.addWarnings(warning);
+                }
+            }
         }
     }
 }

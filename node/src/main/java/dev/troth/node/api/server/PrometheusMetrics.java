@@ -1,5 +1,6 @@
 package dev.troth.node.api.server;
 
+import com.google.protobuf.ProtocolMessageEnum;
 import dev.troth.node.api.FeedCounts;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.MetricsSnapshot;
@@ -12,6 +13,7 @@ import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.JsonLayout;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -29,12 +31,14 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -157,16 +161,20 @@ final class PrometheusMetrics {
                 "last.late.effect.time.seconds",
                 "Block time of the last late effect",
                 current -> current.feed().lastLateEffectMillis() / 1e3);
-        addCounter(
-                "round.notices",
-                "Notices that this organization sent as a round's home",
-                current -> current.feed().roundNotices().count());
-        addGauge(
-                "last.round.notice.time.seconds",
-                "Block time of the last notice sent as a round's home",
-                current -> current.feed().roundNotices().lastMillis() / 1e3);
-        JsonLayout.listEnumValues(NoticeReason.getDescriptor())
-                .forEach(value -> addNoticeMeters(NoticeReason.valueOf(value)));
+        addReportMeters(
+                "notice",
+                "Notices",
+                FeedCounts::notices,
+                JsonLayout.listEnumValues(NoticeReason.getDescriptor()).stream()
+                        .map(NoticeReason::valueOf)
+                        .toList());
+        addReportMeters(
+                "warning",
+                "Warnings",
+                FeedCounts::warnings,
+                JsonLayout.listEnumValues(WarningReason.getDescriptor()).stream()
+                        .map(WarningReason::valueOf)
+                        .toList());
         addPeerGauge(
                 "reachable",
                 "1 if the peer is reachable, 0 if it is unreachable, NaN if that is unknown",
@@ -197,24 +205,38 @@ final class PrometheusMetrics {
         new UptimeMetrics().bindTo(registry);
     }
 
-    private void addNoticeMeters(NoticeReason reason) {
-        Tags tags = Tags.of("reason", JsonLayout.formatEnum(reason));
-        FunctionCounter.builder(
-                        "troth.notices",
-                        this,
-                        metrics ->
-                                metrics.snapshot.feed().getNoticeCount(reason).count())
-                .description("Notices in the effect feed")
-                .tags(tags)
-                .register(registry);
-        Gauge.builder(
-                        "troth.last.notice.time.seconds",
-                        this,
-                        metrics ->
-                                metrics.snapshot.feed().getNoticeCount(reason).lastMillis() / 1e3)
-                .description("Block time of the last notice")
-                .tags(tags)
-                .register(registry);
+    private <R extends ProtocolMessageEnum> void addReportMeters(
+            String kind, String title, Function<FeedCounts, FeedCounts.Reports<R>> reports, List<R> reasons) {
+        addCounter(
+                "round." + kind + "s",
+                title + " that this organization sent as a round's home",
+                current -> reports.apply(current.feed()).sentAsHome().count());
+        addGauge(
+                "last.round." + kind + ".time.seconds",
+                "Block time of the last " + kind + " sent as a round's home",
+                current -> reports.apply(current.feed()).sentAsHome().lastMillis() / 1e3);
+        for (R reason : reasons) {
+            Tags tags = Tags.of("reason", JsonLayout.formatEnum(reason));
+            FunctionCounter.builder(
+                            "troth." + kind + "s",
+                            this,
+                            metrics -> reports.apply(metrics.snapshot.feed())
+                                    .getCount(reason)
+                                    .count())
+                    .description(title + " in the effect feed")
+                    .tags(tags)
+                    .register(registry);
+            Gauge.builder(
+                            "troth.last." + kind + ".time.seconds",
+                            this,
+                            metrics -> reports.apply(metrics.snapshot.feed())
+                                            .getCount(reason)
+                                            .lastMillis()
+                                    / 1e3)
+                    .description("Block time of the last " + kind)
+                    .tags(tags)
+                    .register(registry);
+        }
     }
 
     private void addStatusGauge(String name, String description, ToDoubleFunction<ReplicaStatus> value) {

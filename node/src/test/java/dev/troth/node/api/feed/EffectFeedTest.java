@@ -9,6 +9,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Window;
@@ -51,7 +52,7 @@ class EffectFeedTest {
             for (int remaining = random.nextInt(3) * random.nextInt(20); remaining > 0; remaining--) {
                 notices.add(createNotice(height + "-" + remaining, RESOURCES.get(random.nextInt(RESOURCES.size()))));
             }
-            feed.append(height, effects, notices);
+            feed.append(height, effects, notices, List.of());
             effects.forEach(effect -> issued.add(effect.toProto()));
             issued.addAll(notices);
             if (random.nextBoolean()) {
@@ -77,18 +78,49 @@ class EffectFeedTest {
 
     @Test
     void cursorAheadOfThisReplicaDoesNotMoveBackwards() {
-        assertThat(new EffectFeed(store).read(7, Long.MAX_VALUE, null, new FeedPage(10)))
+        assertThat(new EffectFeed(store).read(7, Long.MAX_VALUE, null, new FeedPage(10, /* includesWarnings= */ false)))
                 .isEqualTo(7);
     }
 
     @Test
     void pageEndsAtItsLimitOfNotices() {
         EffectFeed feed = new EffectFeed(store);
-        feed.append(1, List.of(), Collections.nCopies(FeedPage.MAX_NOTICE_COUNT + 1, createNotice("p", "org:a")));
-        FeedPage page = new FeedPage(1);
+        feed.append(
+                1,
+                List.of(),
+                Collections.nCopies(FeedPage.MAX_NOTICE_COUNT + 1, createNotice("p", "org:a")),
+                List.of());
+        FeedPage page = new FeedPage(1, /* includesWarnings= */ false);
 
         assertThat(feed.read(0, Long.MAX_VALUE, Set.of("org:a"), page)).isEqualTo(FeedPage.MAX_NOTICE_COUNT);
         assertThat(page.toResponse("").getHasMore()).isTrue();
+    }
+
+    @Test
+    void pageHasWarningsOnlyOnRequest() {
+        EffectFeed feed = new EffectFeed(store);
+        int warningCount = 10 * FeedPage.MAX_WARNING_COUNT;
+        EffectWarning warning = EffectWarning.newBuilder()
+                .setEffectId("org:p")
+                .setResource("org:a")
+                .setAssuredKw(0)
+                .build();
+        feed.append(1, List.of(), List.of(), Collections.nCopies(warningCount, warning));
+        feed.append(2, List.of(createEffect("q", "org:a")), List.of(), List.of());
+        store.write(encode(feed.captureChanges()));
+        FeedPage withWarnings = new FeedPage(1, /* includesWarnings= */ true);
+        FeedPage withoutWarnings = new FeedPage(1, /* includesWarnings= */ false);
+
+        assertThat(new EffectFeed(store).read(0, Long.MAX_VALUE, Set.of("org:a"), withWarnings))
+                .isEqualTo(FeedPage.MAX_WARNING_COUNT);
+        assertThat(new EffectFeed(store).read(0, Long.MAX_VALUE, Set.of("org:a"), withoutWarnings))
+                .isEqualTo(warningCount + 1);
+
+        assertThat(withWarnings.toResponse("").getWarningsList()).containsOnly(warning);
+        assertThat(withWarnings.toResponse("").getHasMore()).isTrue();
+        assertThat(withoutWarnings.toResponse("").getEffectsList()).hasSize(1);
+        assertThat(withoutWarnings.toResponse("").getNoticesList()).isEmpty();
+        assertThat(withoutWarnings.toResponse("").getWarningsList()).isEmpty();
     }
 
     @Test
@@ -99,6 +131,7 @@ class EffectFeedTest {
                 IntStream.range(0, 64_000)
                         .mapToObj(index -> createEffect("p" + index, "org:r" + index % 1_000))
                         .toList(),
+                List.of(),
                 List.of());
 
         assertThat(encode(feed.captureChanges())).hasSize(64_000 / EffectChunk.MAX_ENTRY_COUNT + 1_000 + 1);
@@ -110,13 +143,13 @@ class EffectFeedTest {
         List<IssuedEffect> effects = IntStream.range(0, 200)
                 .mapToObj(index -> createEffect("p" + index, "org:r" + 10 * index))
                 .toList();
-        feed.append(1, effects, List.of());
+        feed.append(1, effects, List.of(), List.of());
         byte indexPrefix = 0x63;
         store.write(encode(feed.captureChanges()).stream()
                 .filter(row -> row.key()[0] != indexPrefix)
                 .toList());
 
-        FeedPage page = new FeedPage(500);
+        FeedPage page = new FeedPage(500, /* includesWarnings= */ false);
         long next = new EffectFeed(store).read(0, Long.MAX_VALUE, createResourceIds(1_000), page);
 
         assertThat(next).isEqualTo(200);
@@ -151,7 +184,7 @@ class EffectFeedTest {
                 default -> {}
             }
         }
-        FeedPage page = new FeedPage(limit);
+        FeedPage page = new FeedPage(limit, /* includesWarnings= */ false);
 
         long next = feed.read(start, end, filter, page);
 

@@ -1,0 +1,82 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
+import static dev.troth.proto.WarningReason.WARNING_REASON_HOME_UNREACHABLE;
+import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
+import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
+
+import dev.troth.proto.EffectWarning;
+import dev.troth.proto.Warning;
+import dev.troth.proto.WarningReason;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an organization warns its agents of in one round. The feed's warnings are the differences between two states.
+ *
+ * @param warning the home's last one
+ */
+record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
+    /** Each of a round's feed entries repeats them. */
+    private static final int MAX_LISTED_ORGANIZATION_COUNT = 8;
+
+    /** Returns an entry for each live effect whose reason or listed organizations differ from {@code previous}. */
+    List<EffectWarning> listChanges(Participation round, WarningState previous) {
+        EffectWarning.Builder shared = EffectWarning.newBuilder()
+                .setRoundId(round.getId())
+                .setWindow(round.getWindow())
+                .setTargetKw(round.getTerms().getTargetKw())
+                .addAllUnconfirmedOrganizations(listOrganizations());
+        if (warning != null) {
+            shared.setAssuredKw(round.getAssuredKw());
+        }
+        EffectWarning template = shared.build();
+        boolean hasOtherOrganizations = !listOrganizations().equals(previous.listOrganizations());
+        List<EffectWarning> entries = new ArrayList<>();
+        for (OwnPledge pledge : round.getPledges().listPledges()) {
+            if (!pledge.isCommitted() || pledge.isDeclined() || pledge.isExpired() || pledge.hasLostCondition()) {
+                continue;
+            }
+            WarningReason reason = findReason(round, pledge.getNumber());
+            if (reason != previous.findReason(round, pledge.getNumber())
+                    || (hasOtherOrganizations && reason != WARNING_REASON_CLEARED)) {
+                entries.add(template.toBuilder()
+                        .setEffectId(pledge.getId())
+                        .setResource(pledge.getResourceId())
+                        .setKw(pledge.getCommittedKw())
+                        .setReason(reason)
+                        .build());
+            }
+        }
+        return entries;
+    }
+
+    private WarningReason findReason(Participation round, int number) {
+        if (homeUnreachable) {
+            return WARNING_REASON_HOME_UNREACHABLE;
+        }
+        if (warning == null || warning.getUnconfirmedOrganizationsCount() == 0) {
+            return WARNING_REASON_CLEARED;
+        }
+        if (Collections.binarySearch(warning.getUnacknowledgedNumbersList(), number) >= 0) {
+            return WARNING_REASON_UNACKNOWLEDGED;
+        }
+        if (Collections.binarySearch(warning.getAtRiskNumbersList(), number) >= 0) {
+            return WARNING_REASON_CONDITION_AT_RISK;
+        }
+        return warning.getAssuredKw() < round.getTerms().getTargetKw()
+                ? WARNING_REASON_TARGET_AT_RISK
+                : WARNING_REASON_CLEARED;
+    }
+
+    private List<String> listOrganizations() {
+        return warning == null
+                ? List.of()
+                : warning.getUnconfirmedOrganizationsList().stream()
+                        .limit(MAX_LISTED_ORGANIZATION_COUNT)
+                        .toList();
+    }
+}

@@ -1,0 +1,56 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+
+import dev.troth.proto.AssuranceRow;
+import dev.troth.proto.Warning;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** What a finalized round knows about the acknowledgements of its effects, and what it has warned of. */
+final class Assurance {
+    private final BitSet acknowledgedLate;
+    private int unreportedCount;
+    private @Nullable Warning warning;
+
+    Assurance(AssuranceRow row) {
+        acknowledgedLate = PledgeSets.decode(row.getAcknowledgedLate());
+        unreportedCount = row.getUnreportedCount();
+        warning = row.hasWarning() ? row.getWarning() : null;
+    }
+
+    /** Records the first report about a committed pledge. */
+    void recordReport(int index, boolean isLateAcknowledgement) {
+        unreportedCount--;
+        acknowledgedLate.set(index, isLateAcknowledgement);
+    }
+
+    void recordWarning(Warning sent) {
+        warning = sent;
+    }
+
+    /** Returns false if no evaluation can find a reason to send a warning. */
+    boolean mayWarn() {
+        return unreportedCount > 0 || !acknowledgedLate.isEmpty() || warning != null;
+    }
+
+    @Nullable
+    Warning findWarning() {
+        return warning;
+    }
+
+    /** Returns the pledges whose acknowledgement arrived before the window's end, and that were not declined since. */
+    BitSet selectAcknowledged(AcceptedPledges pledges) {
+        return PledgeSets.select(
+                pledges.size(),
+                index -> !acknowledgedLate.get(index)
+                        && pledges.getState(index).getEffectResponse() == EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    AssuranceRow toRow() {
+        AssuranceRow.Builder row = AssuranceRow.newBuilder()
+                .setUnreportedCount(unreportedCount)
+                .setAcknowledgedLate(PledgeSets.encode(acknowledgedLate));
+        return (warning == null ? row : row.setWarning(warning)).build();
+    }
+}

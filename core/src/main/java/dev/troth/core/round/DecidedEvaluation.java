@@ -1,0 +1,124 @@
+package dev.troth.core.round;
+
+import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.probe.Freshness;
+import dev.troth.core.round.RoundProtocol.Wait;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundSettled;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One evaluation of a decided round of rules version 4, at one block time. Its rules apply in this order: notice,
+ * activation, settlement. {@link WarningRules} has its own timer, because it outlives the settlement.
+ */
+public final class DecidedEvaluation {
+    private static final long PROBE_INTERVAL_MILLIS = 500;
+
+
+    private final RoundActor round;
+    private final AcceptedPledges pledges;
+    private final Settlement settlement;
+    private final Freshness freshness;
+    private @Nullable Selection selection;
+
+    public DecidedEvaluation(RoundActor round, Freshness freshness) {
+        this.round = round;
+        this.freshness = freshness;
+        pledges = round.getPledges();
+        settlement = round.getSettlement();
+    }
+
+    /** Returns the next event, or null if the round must wait. */
+    public @Nullable RoundEvent decideNextEvent() {
+        // A notice cancels the deferred effects that have lost their condition.
+        if (settlement.isNoticeDue()) {
+            return SettlementEvaluation.decideNotice(round, getSelection());
+        }
+        if (!settlement.getDeferred().isEmpty()) {
+            return decideActivation();
+        }
+        return round.isSettled() || !settlement.isComplete()
+                ? null
+                : round.newLinkedEvent()
+                        .setSettled(RoundSettled.getDefaultInstance())
+                        .build();
+    }
+
+    /** Requires that there is no next event. It probes only if the answers would lead to an activation. */
+    public Wait beginWait(PeerProbes probes) {
+        if (settlement.getDeferred().isEmpty()) {
+            return new Wait(TimerQueue.NEVER);
+        }
+        long nowMillis = freshness.getTimeMillis();
+        BitSet owners = findCommittedOwners();
+        BitSet applied = filterOwners(owners, settlement::hasApplied);
+        BitSet overdue = filterOwners(
+                applied, index -> freshness.isOverdue(round.getAudience().getOrganizationId(index)));
+        BitSet answering = PledgeSets.subtract(applied, overdue);
+        BitSet fresh = filterOwners(owners, this::isFresh);
+        if (!applied.isEmpty()
+                && !findActivatable(PledgeSets.unite(fresh, answering)).isEmpty()) {
+            answering.stream().mapToObj(round.getAudience()::getOrganizationId).forEach(probes::requestProbe);
+return new Wait(nowMillis + PROBE_INTERVAL_MILLIS, PledgeSets.subtract(applied, fresh));
+        }
+        long endMillis = RoundTimers.getLatestWindowEndMillis(round);
+        return new Wait(nowMillis < endMillis ? endMillis : TimerQueue.NEVER, overdue);
+    }
+
+    private @Nullable RoundEvent decideActivation() {
+        BitSet owners = findCommittedOwners();
+        if (filterOwners(owners, settlement::hasApplied).isEmpty()) {
+            return null;
+        }
+        BitSet activated = findActivatable(filterOwners(owners, this::isFresh));
+        if (activated.isEmpty()) {
+            return null;
+        }
+        return SettlementEvaluation.createActivation(activated, new BitSet()).toBuilder()
+                .addAllFreshness(freshness.createEvidence(owners.stream()
+                        .mapToObj(round.getAudience()::getOrganizationId)
+                        .toList()))
+                .build();
+    }
+
+    private BitSet findActivatable(BitSet supportingOwners) {
+        BitSet holding = getSelection()
+                .solve(PledgeSets.subtract(pledges.selectByOwner(supportingOwners::get), pledges.selectDeclined()));
+        return SettlementEvaluation.findActivatable(
+                round,
+                round.getRules(),
+                getSelection(),
+                holding,
+                RoundTimers.isNearWindowEnd(round, round.getRules(), freshness.getTimeMillis()));
+    }
+
+    /** An Applied answers the Outcome as if that were a probe. Without one, an owner must be fresh since the decision. */
+    private boolean isFresh(int ownerIndex) {
+        String ownerId = round.getAudience().getOrganizationId(ownerIndex);
+        long decidedMillis = Objects.requireNonNull(round.getOutcome()).getDecidedAtMillis();
+        return settlement.hasApplied(ownerIndex)
+                ? freshness.getTimeMillis() - decidedMillis <= Freshness.TOLERANCE_MILLIS
+                        || freshness.isFresh(ownerId, /* readyMillis= */ 0)
+                : freshness.isFresh(ownerId, decidedMillis);
+    }
+
+    private BitSet findCommittedOwners() {
+        return pledges.findOwners(getSelection().getMembers());
+    }
+
+    private static BitSet filterOwners(BitSet owners, IntPredicate predicate) {
+        return PledgeSets.select(owners.length(), index -> owners.get(index) && predicate.test(index));
+    }
+
+    private Selection getSelection() {
+        if (selection == null) {
+            selection = round.captureSelection(pledges).get();
+        }
+        return selection;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.troth.core.round;
+
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.Warning;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a finalized round warns of effects that are not acknowledged, and of which. */
+final class WarningRules {
+    /** Reports within this time share one update of a warning. */
+    private static final long MIN_UPDATE_DELAY_MILLIS = 100;
+
+    /** An update takes time in proportion to the round, so a larger round is updated less often. */
+    private static final long PLEDGES_PER_DELAY_MILLISECOND = 100;
+
+    private WarningRules() {}
+
+    /** Returns when to call {@link #decideWarning} after a change at {@code nowMillis}. Requires an outcome. */
+    static long getEvaluationMillis(RoundActor round, long nowMillis) {
+        long timeoutMillis = getTimeoutMillis(round);
+        return nowMillis <= timeoutMillis
+                ? timeoutMillis
+                : nowMillis
+                        + MIN_UPDATE_DELAY_MILLIS
+                        + round.getPledges().estimateSolverWork() / PLEDGES_PER_DELAY_MILLISECOND;
+    }
+
+    /** Returns null if the round's last warning, or the absence of one, is still accurate. */
+    static @Nullable RoundEvent decideWarning(RoundActor round, long nowMillis) {
+        Assurance assurance = round.findAssurance();
+        if (assurance == null || nowMillis < getTimeoutMillis(round)) {
+            return null;
+        }
+        AcceptedPledges pledges = round.getPledges();
+        Selection selection = round.captureSelection(pledges).get();
+        BitSet live = selection.solve(PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined()));
+        BitSet acknowledged = assurance.selectAcknowledged(pledges);
+        BitSet assured = selection.solve(acknowledged);
+        BitSet deferred = PledgeSets.intersect(live, round.getSettlement().getDeferred());
+        BitSet unacknowledged = PledgeSets.subtract(live, PledgeSets.unite(acknowledged, deferred));
+
+        Warning.Builder builder = Warning.newBuilder().setAssuredKw(selection.getTotalKw(assured));
+        findUnconfirmedOwners(round, unacknowledged, deferred).stream()
+                .mapToObj(round.getAudience()::getOrganizationId)
+                .forEach(builder::addUnconfirmedOrganizations);
+        PledgeSets.forEachNumber(unacknowledged, builder::addUnacknowledgedNumbers);
+        PledgeSets.forEachNumber(
+                PledgeSets.subtract(live, PledgeSets.unite(assured, unacknowledged)), builder::addAtRiskNumbers);
+        Warning warning = builder.build();
+        Warning previous = assurance.findWarning();
+        boolean isKnown = previous == null ? warning.getUnconfirmedOrganizationsCount() == 0 : previous.equals(warning);
+        return isKnown ? null : round.newLinkedEvent().setWarningSent(warning).build();
+    }
+
+    private static long getTimeoutMillis(RoundActor round) {
+        OutcomeSummary outcome = Objects.requireNonNull(round.getOutcome());
+        return outcome.getDecidedAtMillis()
+                + AcknowledgementTimeout.computeMillis(round.getTerms().getWindow(), outcome);
+    }
+
+    /** An owner that has applied cannot acknowledge a deferred effect, so it is named only if no other owner is. */
+    private static BitSet findUnconfirmedOwners(RoundActor round, BitSet unacknowledged, BitSet deferred) {
+        BitSet owners = round.getPledges().findOwners(unacknowledged);
+        BitSet deferredOwners = round.getPledges().findOwners(deferred);
+        deferredOwners.stream().filter(round.getSettlement()::awaitsApplied).forEach(owners::set);
+        return owners.isEmpty() ? deferredOwners : owners;
+    }
+}
