@@ -89,6 +89,9 @@ public final class EventDescriptions {
             case PRECOMMITTED ->
                 "became certain to finalize, and precommitted "
                         + listPledges(event.getPrecommitted().getNumbersList());
+            case WARNING_SENT ->
+                "reported that " + event.getWarningSent().getAssuredKw() + " kW are assured; unconfirmed: "
+                        + event.getWarningSent().getUnconfirmedOrganizationsList();
             case GRACE_RESTARTED -> "restarted the grace period after a leader change or a jump in block time";
             case GRACE_ELAPSED -> "the grace period elapsed";
             case PARKED -> "parked the round until the votes show that it could finalize";

@@ -1,22 +1,27 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
+import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WarningReason;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +103,22 @@ class OverdueEffectTest extends AgentScenario {
         assertNoNotice();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void declinesNothingIfOneReplicaStallsAndAnothersBootClockJumpsAndReturns(int index) {
+        runUntilDecision();
+        SimulatedMachine machine = participant.getMachines().get((index + 1) % 3);
+
+        stallExecution(index, FAULT_DURATION);
+        stallExecution((index + 1) % 3, Duration.ofMillis(1_001));
+        simulation.runFor(Duration.ofSeconds(1));
+        machine.stepMonotonicClock(Duration.ofMinutes(1));
+        simulation.runFor(Duration.ofMillis(5));
+        machine.stepMonotonicClock(Duration.ofMinutes(-1));
+
+        assertNoNotice();
+    }
+
     @Test
     void declinesNothingIfAnOutageFollowsTheCertificate() {
         runUntilDecision();
@@ -110,17 +131,22 @@ class OverdueEffectTest extends AgentScenario {
         assertNoNotice();
     }
 
-    /** Passes while the fault exists: a restarted replica does not know whether its earlier process signed the block. */
+    /** A restarted replica does not know whether its earlier process signed the block, so it may not decline. */
     @Test
-    @Tag("known-issue")
-    void givesNoNoticeIfTheStalledReplicasRestartAfterTheWindow() {
+    void warnsTheDependentBeforeTheStartIfTheStalledReplicasRestartAfterTheWindow() {
         runUntilDecision();
 
         stallAllReplicas(FAULT_DURATION);
-        simulation.runFor(Duration.ofSeconds(1));
+        acknowledge(home, "org-1:dependent");
+        simulation.runFor(Duration.ofMillis(700));
+        assertThat(listWarningReasons(home)).containsExactly(WARNING_REASON_CONDITION_AT_RISK);
+        simulation.runFor(Duration.ofMillis(300));
         runOutage(SimulatedMachine::crash);
 
         assertNoNotice();
+        acknowledge(participant, "org-2:firm");
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(listWarningReasons(home)).containsExactly(WARNING_REASON_CONDITION_AT_RISK);
     }
 
     private void runUntilDecision() {
@@ -140,6 +166,23 @@ class OverdueEffectTest extends AgentScenario {
         while (!homeFeed.isDone()) {
             simulation.runFor(Duration.ofNanos(100_000));
         }
+    }
+
+    private void acknowledge(SimulatedOrganization owner, String effectId) {
+        var request = RespondToEffectRequest.newBuilder()
+                .setEffectId(effectId)
+                .setResponse(EFFECT_RESPONSE_ACKNOWLEDGED)
+                .build();
+        call(owner.findLeader(), service -> service.respondToEffect(ADMIN, request));
+    }
+
+    private List<WarningReason> listWarningReasons(SimulatedOrganization organization) {
+        var request = ListEffectsRequest.newBuilder().setIncludeWarnings(true).build();
+        return call(organization.findLeader(), service -> service.listEffects(ADMIN, request))
+                .getWarningsList()
+                .stream()
+                .map(EffectWarning::getReason)
+                .toList();
     }
 
     private void stallExecution(int index, Duration duration) {

@@ -1,0 +1,53 @@
+# Warning of silent plants and homes
+
+**Problem.** In a model's trial of 0.3.0, an owner paused between the decision and the window's end. Nobody was told, and views and the bundle showed its kW as committed.
+The same held for an agent that never read its feed, and for a firm pledge whose owner had stopped before the deadline. No protocol can [prevent that](last-message-can-be-lost.md),
+but most rounds have minutes in which people could react. The options below were argued, not run, unless a number is given.
+
+## What counts as assured
+
+`Applied` shows only that the owner logged the effect, so it misses a dead agent and an owner that stops just afterwards. The agent's acknowledgement covers both, and owners
+already report it. Acknowledging is optional, so silence warns and never cancels. An acknowledgement after the window's end does not count: otherwise an owner that
+[stalled through its window](stall-outlasts-window.md) would clear the warning on its return.
+
+## When to warn
+
+| Option | Result |
+| --- | --- |
+| Two minutes before the start | Needs a timer for each round for up to a day, and withholds for hours what the home knows |
+| Settle only after all acknowledgements | A round with an agent that never acknowledges would never settle |
+| Keep the round in memory for the 15 s | Either that memory is uncharged, or each round holds its budget 15 s longer |
+| **15 s after the decision, from a stored timer** | The round retires as before. The timer is charged 320 bytes, and the last acknowledgement removes it |
+
+Later changes are driven by messages, so a day-ahead round has no timer at its home. Updates are batched for 100 ms plus 10 µs a pledge, because each solves the whole round.
+An effect gets a feed entry only if its reason or the listed organizations change. An entry for each change of `assured_kw` would be quadratic in a fleet whose devices acknowledge one by one.
+A round in which all acknowledge in time sends nothing. The price is that a participant's view has `assured_kw` only after a warning.
+
+## A home that is cut off
+
+Its warning cannot arrive, so each owner must notice by itself.
+
+| Option | Result |
+| --- | --- |
+| Add the link's status to views and metrics | Differs between replicas, is not certified, and never reaches an agent, which reads only the feed |
+| Let the leader log unreachable peers in its blocks | Costs nothing while idle, but shows only that a connection is up, not that the home executes blocks |
+| Probe at halving intervals before the start | 17 probes a day, but an outage could go unreported for hours |
+| **Probe each home every 5 s while an effect is unstarted** | One probe serves all rounds of a pair, and also detects a one-way cut or a stalled home |
+
+The cost is that two organizations with an unstarted effect between them are never idle, and that each such round keeps a 320-byte timer at the owner.
+
+## Released clients
+
+I first meant to add `warnings` to every page, since 0.3.0's Java and Python clients ignore unknown fields. But a warning would end their long poll with a page that looks
+empty, and a program that polls once for each effect would miss it. So a request must ask for warnings.
+
+## The owner's `remaining_kw`
+
+After 400 of 800 MW were declined, with 200 MW depending on them, the owner's notice said 800 MW. Subtracting the decline gives 400, which is still too much. Waiting for the home would
+delay a cancellation for as long as a partition lasts, and omitting the field breaks programs that read it. The outcome now states how many kW have a condition, and the owner assumes
+that all of those are lost. That gives 200 here, and is exact for the first decline of a round without conditions. It is low if conditions survive, or if the home has already
+subtracted an earlier decline of the same owner. No figure can include another organization's decline that is still in flight.
+
+## Activation
+
+Requiring a new probe after each `Applied` would add a round trip in which a partition leaves a dependent effect unissued, where version 3 issues it. So an `Applied` within 1 s of the decision counts as fresh.
