@@ -1,8 +1,8 @@
 package dev.troth.core.closing;
 
-import dev.troth.core.round.DecidedEvaluation;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.round.DecidedEvaluation;
 import dev.troth.core.round.HomeContext;
 import dev.troth.core.round.RoundActor;
 import dev.troth.core.round.RoundProtocol;

@@ -206,8 +206,21 @@ final class EscrowRecorder {
     }
 
     private void recordChanges(Participation round, List<PledgeChange> changes) {
+        long cancelledKw = 0;
         for (PledgeChange change : changes) {
             recordEvent(round, change.pledge(), change.event());
+            if (change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
+                    && round.getRules().has(Feature.NOTICE_LOWER_BOUND)) {
+                cancelledKw += Effects.getCancelledUnconditionalKw(
+                        change.pledge(), notice.getReason(), change.pledge().getCommittedKw());
+            }
+        }
+        if (cancelledKw > 0) {
+            participations.recordEvent(
+                    round,
+                    ParticipationEvent.newBuilder()
+                            .setUnconditionalKwCancelled(cancelledKw)
+                            .build());
         }
         resources.getMemory().updateCharge(round);
     }
@@ -248,13 +261,7 @@ final class EscrowRecorder {
                 output.effects()
                         .add(new IssuedEffect(
                                 round.getId(), resource.getId(), pledge.getName(), kw, round.getWindow(), late));
-            case PledgeEvent.Noticed(NoticeIssued notice) -> {
-                output.notices().add(pledge.describeNotice(notice));
-                if (round.getRules().has(Feature.NOTICE_LOWER_BOUND)) {
-                    round.addUncertainKw(
-                            Effects.getCancelledUnconditionalKw(pledge, notice.getReason(), pledge.getCommittedKw()));
-                }
-            }
+            case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
             default -> {}
         }
     }

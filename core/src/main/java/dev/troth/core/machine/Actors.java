@@ -63,7 +63,10 @@ final class Actors {
     }
 
     long getChargedBytes() {
-        return rounds.getAdmission().getChargedBytes() + rounds.getWarnings().getChargedBytes() + participations.getChargedBytes() + escrow.getChargedBytes();
+        return rounds.getAdmission().getChargedBytes()
+                + rounds.getWarnings().getChargedBytes()
+                + participations.getChargedBytes()
+                + escrow.getChargedBytes();
     }
 
     long getNextTimerMillis() {
@@ -73,7 +76,7 @@ final class Actors {
     void captureChanges(long height, List<RowSource> sources) {
         organization.captureChanges(sources);
         rounds.getTable().captureChanges(height, sources);
-rounds.getWarnings().captureChanges(sources);
+        rounds.getWarnings().captureChanges(sources);
         participations.captureChanges(height, sources);
         escrow.captureChanges(height, sources);
     }

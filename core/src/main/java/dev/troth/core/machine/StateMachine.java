@@ -118,8 +118,8 @@ public final class StateMachine {
 
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
-        long warningMillis =
-                Math.min(actors.rounds.getWarnings().getNextTimerMillis(), actors.escrow.getNextMonitoringMillis(timeMillis));
+        long warningMillis = Math.min(
+                actors.rounds.getWarnings().getNextTimerMillis(), actors.escrow.getNextMonitoringMillis(timeMillis));
         return Math.min(
                 getNextProtocolTimerMillis(), Math.min(warningMillis, actors.escrow.getNextPruningMillis(rules)));
     }
@@ -127,7 +127,9 @@ public final class StateMachine {
     /** Returns the first of the timers that closing, settling and the streams need. */
     long getNextProtocolTimerMillis() {
         long heartbeatMillis =
-                actors.rounds.getScheduler().isAnyGraceRunning() ? timeMillis + HEARTBEAT_MILLIS : TimerQueue.NEVER;
+                actors.rounds.getScheduler().isAnyGraceRunning() || actors.probes.needsHeartbeat(timeMillis)
+                        ? timeMillis + HEARTBEAT_MILLIS
+                        : TimerQueue.NEVER;
         return Math.min(heartbeatMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
 
@@ -176,7 +178,9 @@ public final class StateMachine {
         Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
+        long previousSkippedMillis = actors.clock.getSkippedMillis();
         actors.clock.advanceTime(actors.log, elapsedMillis, hasNewLeader, input.isBehindStall());
+        actors.probes.skipOutage(timeMillis - elapsedMillis, actors.clock.getSkippedMillis() - previousSkippedMillis);
         if (input.height == 1) {
             actors.organization.recordGenesis(block.getGenesis());
             previousRules = actors.streams.getInitialRules();

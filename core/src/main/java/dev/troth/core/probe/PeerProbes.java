@@ -42,6 +42,11 @@ public final class PeerProbes implements Freshness {
             return unansweredMillis.isEmpty() ? row.getAnsweredMillis() : unansweredMillis.getLast();
         }
 
+        /** Requires an unanswered probe. */
+        long getWaitStartMillis() {
+            return Math.max(unansweredMillis.getFirst(), row.getResumedMillis());
+        }
+
         void addRoundTrip(long requestMillis, long nowMillis) {
             if (requestMillis < row.getLastRoundTripEndMillis()) {
                 // Round trips that overlap can contain the same outage, so they count as one.
@@ -125,12 +130,33 @@ public final class PeerProbes implements Freshness {
                 .setAnswerHeight(log.getHeight());
     }
 
+    /** Leaves an outage of this organization, which began after {@code lastBlockMillis}, out of its probes' ages. */
+    public void skipOutage(long lastBlockMillis, long skippedMillis) {
+        if (skippedMillis > 0) {
+            peers.forEach((peerId, peer) -> {
+                if (isAwaited(peerId, lastBlockMillis)) {
+                    peer.row.setResumedMillis(peer.getWaitStartMillis() + skippedMillis);
+                }
+            });
+        }
+    }
+
+    /** Returns whether a peer can still become overdue. An idle period must not look like an outage meanwhile. */
+    public boolean needsHeartbeat(long lastBlockMillis) {
+        return peers.keySet().stream().anyMatch(peerId -> isAwaited(peerId, lastBlockMillis));
+    }
+
+    private boolean isAwaited(String peerId, long timeMillis) {
+        long overdueMillis = getOverdueMillis(peerId);
+        return timeMillis < overdueMillis && overdueMillis != TimerQueue.NEVER;
+    }
+
     /** Returns from when {@code peerId} is overdue unless it answers, or {@link TimerQueue#NEVER} if it owes no answer. */
     public long getOverdueMillis(String peerId) {
         Peer peer = peers.get(peerId);
         return peer == null || peer.unansweredMillis.isEmpty()
                 ? TimerQueue.NEVER
-                : peer.unansweredMillis.getFirst() + peer.getRoundTripMillis() + TOLERANCE_MILLIS + 1;
+                : peer.getWaitStartMillis() + peer.getRoundTripMillis() + TOLERANCE_MILLIS + 1;
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.troth.core.round;
 
-import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.probe.Freshness;
+import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.round.RoundProtocol.Wait;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundSettled;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DecidedEvaluation {
     private static final long PROBE_INTERVAL_MILLIS = 500;
-
 
     private final RoundActor round;
     private final AcceptedPledges pledges;
@@ -64,7 +63,7 @@ public final class DecidedEvaluation {
         if (!applied.isEmpty()
                 && !findActivatable(PledgeSets.unite(fresh, answering)).isEmpty()) {
             answering.stream().mapToObj(round.getAudience()::getOrganizationId).forEach(probes::requestProbe);
-return new Wait(nowMillis + PROBE_INTERVAL_MILLIS, PledgeSets.subtract(applied, fresh));
+            return new Wait(nowMillis + PROBE_INTERVAL_MILLIS, PledgeSets.subtract(applied, fresh));
         }
         long endMillis = RoundTimers.getLatestWindowEndMillis(round);
         return new Wait(nowMillis < endMillis ? endMillis : TimerQueue.NEVER, overdue);

@@ -1,17 +1,17 @@
 package dev.troth.core.round;
 
 import dev.troth.core.actor.ActorTable;
-import java.util.function.Consumer;
 import dev.troth.core.actor.EventLog;
-import dev.troth.core.store.StateReader;
-import dev.troth.core.store.RowSource;
-import dev.troth.core.state.Table;
-import java.util.List;
-import dev.troth.proto.RoundTimerRow;
-import dev.troth.proto.RoundEvent;
-import java.util.Objects;
 import dev.troth.core.actor.StoredTimers;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundTimerRow;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The timers of {@link WarningRules}. A settled round leaves memory, and is read again if its timer fires. */
 public final class WarningScheduler {
@@ -21,7 +21,12 @@ public final class WarningScheduler {
     private final BiConsumer<RoundActor, RoundEvent> recorder;
     private final StoredTimers timers = new StoredTimers(Table.WARNING_TIMER);
 
-    WarningScheduler(StateReader store, EventLog log, ActorTable<RoundActor> rounds, Consumer<RoundActor> evaluator, BiConsumer<RoundActor, RoundEvent> recorder) {
+    WarningScheduler(
+            StateReader store,
+            EventLog log,
+            ActorTable<RoundActor> rounds,
+            Consumer<RoundActor> evaluator,
+            BiConsumer<RoundActor, RoundEvent> recorder) {
         this.log = log;
         this.rounds = rounds;
         this.evaluator = evaluator;
@@ -36,7 +41,8 @@ public final class WarningScheduler {
             return;
         }
         if (assurance.mayWarn()) {
-            timers.addTimer(new StoredTimers.Timer(WarningRules.getEvaluationMillis(round, log.getTimeMillis()), round.getId()));
+            timers.addTimer(new StoredTimers.Timer(
+                    WarningRules.getEvaluationMillis(round, log.getTimeMillis()), round.getId()));
         } else {
             timers.removeTimer(round.getId());
         }

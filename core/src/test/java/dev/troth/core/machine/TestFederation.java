@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
@@ -11,6 +12,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Caller;
@@ -19,6 +21,7 @@ import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -200,7 +203,16 @@ final class TestFederation {
     }
 
     boolean isQuiescent() {
-        return inFlight.isEmpty() && organizations.values().stream().allMatch(TestOrganization::isIdle);
+        return inFlight.stream().allMatch(TestFederation::hasOnlyProbes)
+                && organizations.values().stream().allMatch(TestOrganization::isIdle);
+    }
+
+    private static boolean hasOnlyProbes(InFlight batch) {
+        return batch.delivery().messages().stream()
+                .map(bytes -> Protobufs.parseTrusted(StreamMessage.parser(), bytes, "message in flight"))
+                .allMatch(message -> message.hasProbe()
+                        || message.hasProbeAnswer()
+                        || message.getControl() == STREAM_CONTROL_ACKNOWLEDGE);
     }
 
     private long getNextMillis() {

@@ -193,7 +193,12 @@ final class TestOrganization {
 
     /** Returns whether no timer but that of pruning is set. */
     boolean isIdle() {
-        return machine.getNextProtocolTimerMillis() == Long.MAX_VALUE;
+        // Owners probe a home until the window starts, so the timers of the probes and their acknowledgements never
+        // end.
+        return rules.has(Feature.WARNINGS)
+                ? machine.getActors().getNextTimerMillis() == Long.MAX_VALUE
+                        && !machine.getActors().rounds.getScheduler().isAnyGraceRunning()
+                : machine.getNextProtocolTimerMillis() == Long.MAX_VALUE;
     }
 
     boolean isInMemory(String roundId) {

@@ -65,6 +65,20 @@ class PeerProbesTest {
     }
 
     @Test
+    void ownOutageNeitherMakesAPeerOverdueNorUndoesThat() {
+        probe(0);
+        beginBlock(5_000);
+        probes.skipOutage(START_MILLIS, 4_750);
+        beginBlock(6_250);
+        assertThat(probes.isOverdue("east")).isFalse();
+
+        beginBlock(20_000);
+        probes.skipOutage(START_MILLIS + 6_251, 13_000);
+
+        assertThat(probes.getOverdueMillis("east")).isEqualTo(START_MILLIS + 6_251);
+    }
+
+    @Test
     void rejectsAnAnswerWithoutAnUnansweredProbe() throws InvalidMessageException {
         assertThatThrownBy(() -> answer(0, 0)).isInstanceOf(InvalidMessageException.class);
         probe(0);

@@ -137,14 +137,16 @@ class AgentFeedTest extends AgentScenario {
                 .containsExactly(NoticeReason.NOTICE_REASON_DECLINED);
         assertThat(call(getReplica(1), service -> service.readMetrics(ADMIN))
                         .feed()
-                        .notices().getCount(NoticeReason.NOTICE_REASON_CONDITION_LOST)
+                        .notices()
+                        .getCount(NoticeReason.NOTICE_REASON_CONDITION_LOST)
                         .count())
                 .isEqualTo(1);
 
         assertThat(List.of(home.findLeader(), getReplica(1)))
                 .extracting(replica -> call(replica, service -> service.readMetrics(ADMIN))
                         .feed()
-                        .notices().sentAsHome()
+                        .notices()
+                        .sentAsHome()
                         .count())
                 .containsExactly(1L, 0L);
 
