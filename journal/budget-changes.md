@@ -17,6 +17,10 @@ rules left overdrawn or without a history. Skipping the kept budgets alone would
 A put still counts declined energy where the history cannot tell: if version 2 pruned it, or if the
 period divides a quarter hour of varying power. That can only refuse a lower budget. `ResourceKnownIssueTest` shows both cases. The state no longer has those windows.
 
+Rules version 4 ends the second case for what it prunes. A budget in force already kept its own pruned energy, which is exact wherever its period starts,
+and now keeps the declined part too (`DeclinedEnergyTest`). Splitting the history's totals at each budget's bounds would also be exact, but repeated puts could
+grow a day's row without limit. What earlier versions pruned stays counted until its period ends, which takes at most 31 days.
+
 A decline that followed the pruning was a third case. It is now added to the history, and `BudgetTest.lowersABudgetByWhatIsDeclinedOnceItsCommitmentIsPruned` failed before that.
 
 **Tests.** `BudgetTest` and `PruningTest.keepsButDoesNotLowerABudgetWhoseEnergyVersion1Discarded`. `EscrowOracle` applies the new rule to

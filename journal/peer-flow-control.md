@@ -51,7 +51,7 @@ admits 2.5 times as many such pledges. The cost is two more parses of each pledg
 `FlowControllerTest.admitsAStampedeOfConditionalPledgesInOneWindow` failed with the old bound: at 8 GiB, one window now holds the whole stampede.
 At 350 MiB the retries halved, but pledges were still late (5,021, in one run beside other builds). At 1 GiB and 2 GiB, none got a 429.
 
-## Not solved
+## Not solved in rules version 3
 
 - An owner without version 3 rejects a retryable answer, so it still gets `ROUND_FULL`. A home without it obeys no window.
 - A home that has not yet heard of a smaller heap can fill it (`FlowControllerTest.storesTheRoundsThatWereAnnouncedBeforeItsHeapWasKnown`).
@@ -70,3 +70,30 @@ no longer got a final `ROUND_FULL`.
 
 But a peer that never acknowledges could exceed a small budget by twice its share of 256 MiB, unreachable peers could reserve half of the budget, and five
 tests needed other expectations. That trades a refusal for a crash, so it was not kept. It never ran on real processes. Both faults are open.
+
+## Rules version 4: defer the announcement
+
+Two faults pulled in opposite directions. A home that had not heard of a small heap obeyed no window. And one stopped member with a window, without any
+pledge, let a home open only 4,632 rounds among 60 organizations. Only the last option was built.
+
+| Option | Objection |
+| --- | --- |
+| Start with the smallest window | Every member that has never run would stop all homes at 1,024 rounds. A heap that shrinks later is still exposed |
+| Leave a member with a full window out of the audience | After a short outage it could not pledge to tomorrow's rounds, so a partition would do more than delay |
+| Ignore the window of a silent member | It returns to a backlog that exceeds its heap |
+| **Always use a window, and defer what exceeds it** | A member without memory can learn of a round too late to pledge |
+
+The windows of all homes add up to at most 32 MiB, which equals what 64 homes could always announce. So no home needs to know a heap. A healthy member
+releases each quarter of a window, and a home sends the deferred rounds by deadline. A round that is decided first is announced directly before its outcome,
+which retires it, so every member still logs every round. A round that opens within 10 minutes of its deadline has a second window, or day-ahead rounds
+would hide an emergency from a full member.
+
+A queue for each member would take about 165 MB for 70,000 rounds and 59 stopped members. The home instead keeps one bit for each member in the round, and
+one sorted set of those rounds.
+
+## Rules version 4: pressure before the pause
+
+One agent's large conditions filled its owner's share of a home, and the pause then refused every pledge of that owner: 33 of 59 ordinary rounds were lost.
+The home cannot tell subjects apart, and the owner does not know the home's memory. So the home now reports two levels, at a quarter and a 16th left, and the
+owner refuses large pledges and the subjects that use at least its average. A limit by size alone would let one agent fill the share with small pledges. A limit by
+subject alone would not help an organization with one token. The cost is that a single subject gets 15/16 of the share, or 3/4 with large conditions.

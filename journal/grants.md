@@ -1,0 +1,51 @@
+# The owner grants kW
+
+## Problem
+
+Up to rules version 3, a resource locked single pledges. It knows no condition, price or target, so it could lock a small pledge that excluded a needed
+sibling ([small-sibling-aborts-a-round.md](small-sibling-aborts-a-round.md)). Retries, reassignment and provisional locks each repaired one case.
+In version 4 the resource grants an amount to a round, and the home chooses the pledges.
+
+## Selection
+
+Choosing contains subset sum, so the search has a node limit. It keeps a pledge before it drops it, which makes the first valid leaf maximal.
+
+Each node costs one solve. A round of 20,000 pledges therefore gets 53 nodes, and cannot reach a leaf if 100 pledges are contested. As first designed,
+every such round would have reported a limited search. But the fallback, which keeps pledges by price while they fit, *is* the first leaf. It now runs
+first, and is exact if no kept pledge loses its condition and the target holds. 10,000 contested resources then cost two solves.
+
+`SelectorTest` compares 5,000 instances with enumeration. Its first version expected the lexicographically greatest set by price over all pledges, and
+failed at seed 239. The order covers only contested pledges, so a cheap uncontested pledge does not pull in the sibling that it requires.
+The promise is a maximal set, not a cheapest one.
+
+## The pass
+
+A report needs the free kW beside five different sets of amounts. Only the last option was built.
+
+| Option | Objection |
+| --- | --- |
+| Two more levels in the usage tree and the energy budgets | Every firm pledge would update them |
+| A new `Capacity` for each pass | It copies up to 10,000 steps and 20,000 windows, even for one claim |
+| Indexes by window and kW, as the lock queue has | A report depends on the smallest pledge, the total, intents and shares, so one order does not find those that change |
+| **Enter hypothetical amounts into the existing `Capacity`, and remove them** | A pass is linear in the resource's grants |
+
+The lock scheduler already spaces passes that visit over 4,000 entries, so the linear cost is bounded in time. Reports are capped at the claim's total,
+so most commitments change none. With 6,000 rounds on one resource that can serve one, closing took two passes with reports, and 11,999 reports.
+The cost: at the limit of 100,000 requests on one resource, its passes are 1 s apart.
+
+## What the first design lacked
+
+- **Lower limits after a decline.** A failed plant declines and derates at once, while its grant still stands. Counting the whole grant would refuse that.
+  Counting only live pledges is unsafe, because a withdrawn pledge's grant can be committed to a later one. So a put ignores only the declined part that no
+  live sibling can use. If it then overdraws the resource, that claim admits no new pledge.
+- **Overdrawn resources.** After such a put, the formulas gave a healthy sibling `attainable_kw` 0 and a recall that no rival needed. Every reported amount
+  is now at least the grant, and a recall needs an earlier claim that lacks its share.
+- **Pruning.** A grant whose pledges are all declined can still consume capacity, so it retains the commitments that it overlaps.
+- **A first request that crosses the decline of the last pledge** finds no claim. It is not invalid, and it creates no grant, or a faulty home could create
+  one on every resource.
+- **Old rounds' locks** lower a share, but not `expected_kw` of a waiting claim. Otherwise a round would finalize without capacity that is about to be released.
+
+## Tests
+
+`GrantOracle` recomputes every report by brute force after each block. `RandomGrantTest` feeds it arbitrary requests and outcomes of versions 1 to 4 on
+one resource, with schedules, energy budgets, firm holds, replacements, withdrawals, declines and puts.
