@@ -139,7 +139,7 @@ final class ConditionGraph {
 
     /** Returns the number of pledges, leaves and gates. */
     long getSize() {
-        return (long) pledges.size() + leaves.size() + gateCount;
+        return (long) pledgedKw.length + leaves.size() + gateCount;
     }
 
     int getPledgeCount() {

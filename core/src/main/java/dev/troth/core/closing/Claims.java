@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The claims of one round, in the order of their first pledges. A claim outlasts its withdrawn pledges. */
@@ -46,6 +47,17 @@ final class Claims {
     Claim findByPledge(int index) {
         scanNewPledges();
         return index < claimsByPledge.length ? claimsByPledge[index] : null;
+    }
+
+    /** Returns false for a firm pledge. */
+    boolean testClaim(int pledgeIndex, Predicate<Claim> predicate) {
+        Claim claim = findByPledge(pledgeIndex);
+        return claim != null && predicate.test(claim);
+    }
+
+    int getClaimIndex(int pledgeIndex) {
+        Claim claim = findByPledge(pledgeIndex);
+        return claim == null ? Selector.NO_CLAIM : claim.index;
     }
 
     /** Returns the pledged kW of the shared pledges that pass {@code isCounted}, by claim. */

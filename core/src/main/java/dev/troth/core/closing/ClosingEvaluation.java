@@ -125,11 +125,13 @@ final class ClosingEvaluation {
         return claim.isComplete(neededKw[claim.index]);
     }
 
-    /** Within grace a capped round needs every owner, or it would call pledges in the order of their answers. */
+    /** A capped round waits for every owner that may answer in time, or it would call pledges in the order of the answers. */
     private boolean awaitsMeritOrder(long sinceMillis) {
-        return round.getTerms().getCapKw() != 0
-                && !state.isGraceElapsed()
-                && !PledgeSets.subtract(possible, findFresh(sinceMillis)).isEmpty();
+        if (round.getTerms().getCapKw() == 0 || home.nowMillis() >= ClosingTimes.getCutoffMillis(round, sinceMillis)) {
+            return false;
+        }
+        BitSet stale = PledgeSets.subtract(possible, findFresh(sinceMillis));
+        return state.isGraceElapsed() ? stale.intersects(responsive) : !stale.isEmpty();
     }
 
     private @Nullable RoundEvent tryFinalize(long readyMillis) {
@@ -171,8 +173,11 @@ final class ClosingEvaluation {
         if (!round.getTerms().getConfirmFirmPledges()) {
             overdue = PledgeSets.filter(
                     overdue,
-                    index -> state.getClaims().findByPledge(index) instanceof Claim claim
-                            && claim.getGrantedKw() < round.getPledges().getKw(index));
+                    index -> state.getClaims()
+                            .testClaim(
+                                    index,
+                                    claim -> claim.getGrantedKw()
+                                            < round.getPledges().getKw(index)));
         }
         return PledgeSets.subtract(selections.getActive(), overdue);
     }

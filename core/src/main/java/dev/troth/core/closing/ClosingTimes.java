@@ -31,14 +31,19 @@ final class ClosingTimes {
         return RoundTimers.getDeliveryLimitMillis(round) - ACTIVATION_MARGIN_MILLIS;
     }
 
-    /** Returns when grace ends if the home keeps running. An attempt that starts late gets half of the remaining time. */
+    /** Returns the latest end of a wait from {@code startMillis}. It gets at least half of the time until the limit. */
+    static long getCutoffMillis(RoundActor round, long startMillis) {
+        long limitMillis = getLimitMillis(round);
+        return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
+    }
+
+    /** Returns when grace ends if the home keeps running. */
     static long getGraceEndMillis(RoundActor round, HomeContext home) {
         ClosingState state = round.getClosingState();
         long startMillis = state.getAttemptStartMillis();
-        long limitMillis = getLimitMillis(round);
-        long cutoffMillis = limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
         long outageMillis = Math.max(0, home.skippedMillis() - state.getSkippedMillis());
         return Math.min(
-                cutoffMillis, startMillis + outageMillis + round.getTerms().getGraceMillis());
+                getCutoffMillis(round, startMillis),
+                startMillis + outageMillis + round.getTerms().getGraceMillis());
     }
 }

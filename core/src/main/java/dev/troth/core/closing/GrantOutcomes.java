@@ -8,7 +8,6 @@ import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
-import dev.troth.core.actor.Holders;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.round.HomeContext;
@@ -20,10 +19,8 @@ import dev.troth.proto.Disposition;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** Gives each pledge its disposition, from a selection and the claims' reports. */
 final class GrantOutcomes {
@@ -53,8 +50,9 @@ final class GrantOutcomes {
 
     /** The cap rule runs on {@code selected}, and keeps the target on the {@code fresh} pledges. */
     static RoundEvent finalizeRound(RoundActor round, Selector.Result selected, BitSet fresh, HomeContext home) {
-        return new GrantOutcomes(round, selected.members(), Claim::getExpectedKw)
-                .buildFinalization(selected, fresh, home);
+        CappedSelection capped = CappedSelection.applyCap(round, selected, fresh, home);
+        return new GrantOutcomes(round, capped.selected().members(), Claim::getExpectedKw)
+                .buildFinalization(capped, fresh, home);
     }
 
     static RoundEvent abortRound(RoundActor round, AbortReason reason, HomeContext home) {
@@ -67,9 +65,10 @@ final class GrantOutcomes {
                 .buildAbort(attainable, reason, home);
     }
 
-    private RoundEvent buildFinalization(Selector.Result selected, BitSet fresh, HomeContext home) {
+    private RoundEvent buildFinalization(CappedSelection capped, BitSet fresh, HomeContext home) {
+        Selector.Result selected = capped.selected();
         BitSet finalSet = selected.members();
-        Selection called = solver.select(finalSet, fresh, home.blockRules());
+        Selection called = capped.called();
         BitSet members = called.getMembers();
         BitSet deferred = outcome.findDeferred(called, members, fresh);
         for (int index = 0; index < round.getPledges().size(); index++) {
@@ -115,24 +114,15 @@ final class GrantOutcomes {
         if (!round.getPledges().isActive(index)) {
             outcome.addInactive(index);
         } else if (taken.get(index)) {
-            outcome.addTaken(index, listTakerIds(Objects.requireNonNull(claims.findByPledge(index))));
+            outcome.addTaken(
+                    index, Objects.requireNonNull(claims.findByPledge(index)).getTakenBy());
         } else {
             outcome.addUnmet(index, dispositionIfUnmet, solver, members);
         }
     }
 
-    /** The round names itself if its selection has a part of the resource. */
-    private List<String> listTakerIds(Claim claim) {
-        return selectedKw[claim.index] == 0
-                ? claim.getTakenBy()
-                : Stream.concat(claim.getTakenBy().stream(), Stream.of(round.getId()))
-                        .distinct()
-                        .limit(Holders.MAX_NAMED_ROUNDS)
-                        .toList();
-    }
-
     private boolean exceedsLimit(int index, ToLongFunction<Claim> limitKw) {
-        return claims.findByPledge(index) instanceof Claim claim
-                && selectedKw[claim.index] + solver.getPledgedKw(index) > limitKw.applyAsLong(claim);
+        return claims.testClaim(
+                index, claim -> selectedKw[claim.index] + solver.getPledgedKw(index) > limitKw.applyAsLong(claim));
     }
 }

@@ -20,6 +20,7 @@ final class Selections {
 
     private record Input(LongBuffer limitsKw, BitSet carrying) {}
 
+    private final RoundActor round;
     private final Claims claims;
     private final Solver solver;
     private final Selector selector;
@@ -31,14 +32,10 @@ final class Selections {
 
     Selections(RoundActor round, Claims claims) {
         AcceptedPledges pledges = round.getPledges();
+        this.round = round;
         this.claims = claims;
         solver = pledges.compileSolver(round.getTerms(), round.getRules());
-        selector = new Selector(
-                solver,
-                round.getTargetKw(),
-                claims.listAll().size(),
-                index -> claims.findByPledge(index) instanceof Claim claim ? claim.index : Selector.NO_CLAIM,
-                index -> pledges.parseOffer(index).getTerms().getPricePerMwh());
+        selector = createSelector(new BitSet(0));
         active = PledgeSets.select(pledges.size(), pledges::isActive);
     }
 
@@ -70,10 +67,29 @@ final class Selections {
         return result;
     }
 
+    /** Selects within the grants, and prefers every other pledge to the {@code demoted} ones. */
+    Selector.Result selectDemoting(BitSet demoted, BitSet carrying, HomeContext home) {
+        long[] limitsKw = listLimits(Claim::getGrantedKw);
+        Selector.Result result = createSelector(demoted).select(active, claimIndex -> limitsKw[claimIndex], carrying);
+        home.searchSteps().accept(result.stepCount());
+        return result;
+    }
+
     /** Returns the pledges that some outcome may still commit. Those of one claim need not fit together. */
     BitSet findPossible() {
         List<Claim> all = claims.listAll();
         return selector.solveFitting(active, claimIndex -> all.get(claimIndex).getAttainableKw());
+    }
+
+    private Selector createSelector(BitSet demoted) {
+        return new Selector(
+                solver,
+                round.getTargetKw(),
+                claims.listAll().size(),
+                claims::getClaimIndex,
+                index -> demoted.get(index)
+                        ? Long.MAX_VALUE
+                        : round.getPledges().parseOffer(index).getTerms().getPricePerMwh());
     }
 
     /** Limits above a claim's total are equivalent, so they give one key. */

@@ -10,8 +10,11 @@ import dev.troth.core.actor.RoundBudget;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.validation.Limits;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Escrow;
 import dev.troth.proto.Offer;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a home takes a round or an offer, and accounts for their memory until the round settles. */
 public final class RoundAdmission {
+    /** The memory of a claim while its round closes. Each shared pledge can be on another resource. */
+    private static final int CLAIM_BYTES = 256;
+
     private final String organizationId;
     private final EventLog log;
     private final Streams streams;
@@ -52,7 +58,8 @@ public final class RoundAdmission {
      * @param organizationIds the federation's members, ascending
      */
     @Nullable
-    CommandResult checkRound(Caller caller, RoundTerms terms, Audience audience, List<String> organizationIds) {
+    CommandResult checkRound(
+            Caller caller, RoundTerms terms, Rules rules, Audience audience, List<String> organizationIds) {
         if (terms.getDeadlineMillis() <= log.getTimeMillis()) {
             return Refusals.refuse(
                     ERROR_CODE_INVALID_ARGUMENT,
@@ -65,6 +72,19 @@ public final class RoundAdmission {
                 return Refusals.refuse(
                         ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
             }
+        }
+        long minSpanMillis = Limits.MIN_CLOSING_MILLIS + Limits.DELIVERY_MARGIN_MILLIS;
+        long earliestEndMillis = terms.getDeadlineMillis() + minSpanMillis;
+        if (rules.has(Feature.GRANT_CLOSING)
+                && audience.size() > 1
+                && terms.getWindow().getEndMillis() < earliestEndMillis) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "window.end=" + Instant.ofEpochMilli(terms.getWindow().getEndMillis()) + " must be "
+                            + Instant.ofEpochMilli(earliestEndMillis) + " or later, because other organizations need "
+                            + minSpanMillis
+                            + " ms after the deadline to answer and to get the outcome; a shorter round needs audience=["
+                            + organizationId + "]");
         }
         int homeCount = log.getRules().has(Feature.FEDERATION_ROUND_BUDGET) ? organizationIds.size() : 1;
         if (!budget.hasCapacityFor(terms, homeCount)) {
@@ -97,7 +117,10 @@ public final class RoundAdmission {
             if (!tryReserveMemory(round, ownerId, charge)) {
                 return false;
             }
-            offerBudget.charge(round, ownerId, charge);
+            // The owner's window does not count the claim, so it affects only the admission of later offers.
+            boolean hasClaim = round.getRules().has(Feature.GRANT_CLOSING)
+                    && offer.getTerms().getEscrow() == Escrow.ESCROW_SHARED;
+            offerBudget.charge(round, ownerId, charge + (hasClaim ? CLAIM_BYTES : 0));
         }
         return true;
     }

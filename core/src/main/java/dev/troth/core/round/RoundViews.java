@@ -30,7 +30,7 @@ public final class RoundViews {
             owing = pledges.findOwners(round.getVotes().getOutstanding());
             view.setStatus(ROUND_STATUS_CLOSING);
         } else if (round.isClosingWithGrants()) {
-            owing = PledgeSets.unite(round.getClosingState().findWaitingOwners(), round.getAwaitedPeers());
+            owing = round.getClosingState().findWaitingOwners();
             view.setStatus(ROUND_STATUS_CLOSING);
         } else {
             return;
@@ -38,6 +38,7 @@ public final class RoundViews {
         Confirmations confirmations = round.findConfirmations();
         for (int index = 0; index < audience.size(); index++) {
             if (owing.get(index)
+                    || round.getAwaitedPeers().get(index)
                     || (settlement != null && settlement.awaitsApplied(index))
                     || (confirmations != null && confirmations.owesAnswer(index))) {
                 view.addWaitingFor(audience.getOrganizationId(index));

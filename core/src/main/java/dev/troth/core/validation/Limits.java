@@ -33,6 +33,9 @@ public final class Limits {
      */
     public static final long DELIVERY_MARGIN_MILLIS = 5_000;
 
+    /** Closing gets this before that margin: up to half as grace, and the rest for a probe to be answered or become overdue. */
+    public static final long MIN_CLOSING_MILLIS = 2_000;
+
     public static final long MAX_WINDOW_MILLIS = 92 * DAY_MILLIS;
     public static final long MAX_ENERGY_PERIOD_MILLIS = 31 * DAY_MILLIS;
     public static final long MAX_GRACE_MILLIS = 3_600_000;

@@ -32,6 +32,8 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
@@ -41,11 +43,14 @@ import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
 import dev.troth.proto.Event;
+import dev.troth.proto.GrantRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,7 +134,11 @@ class ClosingTest extends Scenario {
                 .isFalse();
         federation.runUntil(HEAL + 300);
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(80);
-        assertThat(hasRoundEvent(ROUND, event -> event.getAttemptStarted().getGraceMillis() == 6_000))
+        assertThat(hasRoundEvent(
+                        ROUND,
+                        event -> usesGrants()
+                                ? hasRequest(event, request -> request.getTimeoutMillis() == 6_000)
+                                : event.getAttemptStarted().getGraceMillis() == 6_000))
                 .isTrue();
     }
 
@@ -160,28 +169,36 @@ class ClosingTest extends Scenario {
     }
 
     @Test
-    void restartsGraceWhenTheHomeChangesLeader() {
+    void lengthensGraceWhenTheHomeChangesLeader() {
         openRoundWithSilentSharedPledge();
+        federation.runUntil(DEADLINE + 1_100);
+        federation.executeCommands("home", ADMIN, List.of());
+        federation.delayTimers("home", DEADLINE + 2_001);
         federation.runUntil(DEADLINE + 2_000);
         federation.getOrganization("home").leaderTerm++;
         federation.executeCommands("home", ADMIN, List.of());
 
         federation.runUntil(DEADLINE + 10_000);
 
+        // Grace restarts, or the gap of 900 ms counts as 250 ms.
+        long graceEndMillis = DEADLINE + (usesGrants() ? 3_650 : 5_000);
         assertThat(getRound(ROUND).getDecidedAtMillis())
-                .isBetween(DEADLINE + 5_000, DEADLINE + 5_000 + getConfirmationMillis());
+                .isBetween(graceEndMillis, graceEndMillis + getConfirmationMillis());
     }
 
     @Test
-    void restartsGraceWhenTheHomeWasPaused() {
+    void lengthensGraceWhenTheHomeWasPaused() {
         openRoundWithSilentSharedPledge();
         federation.runUntil(DEADLINE + 100);
+        federation.executeCommands("home", ADMIN, List.of());
         federation.pause("home", DEADLINE + 2_900);
 
         federation.runUntil(DEADLINE + 10_000);
 
+        // Grace restarts, or the gap of 2,800 ms counts as 250 ms.
+        long graceEndMillis = DEADLINE + (usesGrants() ? 5_550 : 5_900);
         assertThat(getRound(ROUND).getDecidedAtMillis())
-                .isBetween(DEADLINE + 5_900, DEADLINE + 5_900 + getConfirmationMillis());
+                .isBetween(graceEndMillis, graceEndMillis + getConfirmationMillis());
     }
 
     @Test
@@ -293,7 +310,12 @@ class ClosingTest extends Scenario {
 
         federation.runUntil(DEADLINE + 300);
 
-        assertThat(hasRoundEvent("west:b", event -> event.getLocksReleased().getRequeue()))
+        assertThat(hasRoundEvent(
+                        "west:b",
+                        event -> usesGrants()
+                                ? event.getGrantsReported().getReportsList().stream()
+                                        .anyMatch(report -> report.getKeepKw() < report.getGrantedKw())
+                                : event.getLocksReleased().getRequeue()))
                 .isTrue();
         assertThat(getRound("east:a").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(getRound("west:b").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
@@ -340,6 +362,7 @@ class ClosingTest extends Scenario {
 
     @Test
     void refusesToCancelARoundThatHasPrecommitted() {
+        assumeFalse(usesGrants());
         openRoundsBehindAStalledOne(createRoundTerms(40));
 
         CommandResult cancellation = federation.execute("home", OPERATOR, createCancel("home:second"));
@@ -352,12 +375,39 @@ class ClosingTest extends Scenario {
 
     @Test
     void doesNotPrecommitARoundThatCanExpire() {
+        assumeFalse(usesGrants());
         openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
 
         federation.runUntil(DEADLINE + 1_200);
 
         assertThat(getRound("home:second").getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
         assertThat(getRound("home:third").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void parksARivalOfAnIntentUntilTheRoundIsCancelled() {
+        assumeTrue(usesGrants());
+        openRoundsBehindAStalledOne(createRoundTerms(40));
+        assertThat(hasRoundEvent("home:second", event -> hasRequest(event, request -> request.getIntendedKw() == 40)))
+                .isTrue();
+        assertThat(hasRoundEvent("home:third", RoundEvent::hasParked)).isTrue();
+
+        federation.execute("home", OPERATOR, createCancel("home:second"));
+        federation.runFor(300);
+
+        assertThat(getRound("home:second").getAbortReason()).isEqualTo(ABORT_REASON_CANCELLED);
+        assertThat(getRound("home:third").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void stopsWaitingForAnUnneededGrantBeforeDecideBy() {
+        assumeTrue(usesGrants());
+        openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
+
+        federation.runUntil(DEADLINE + 1_200);
+
+        assertThat(getPledge("west:second").getEffectIssued()).isTrue();
+        assertThat(getPledge("east:second").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
     }
 
     @Test
@@ -400,6 +450,10 @@ class ClosingTest extends Scenario {
         assertThat(output.events().list())
                 .filteredOn(event -> event.getRound().hasDecided())
                 .hasSize(1_800);
+    }
+
+    private static boolean hasRequest(RoundEvent event, Predicate<GrantRequest> predicate) {
+        return event.getGrantsRequested().getRequestsList().stream().anyMatch(predicate);
     }
 
     /** The second round locks west's plant and queues behind the first for east's. The third needs west's plant. */

@@ -7,16 +7,25 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.RoundEvent;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Rounds with one deadline form a chain: each shares a resource with the next, and needs both of its resources. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_3")
 class ContendedChainTest extends Scenario {
     private static final int ROUND_COUNT = 40;
     private static final long GRACE_MILLIS = 500;
+
+    ContendedChainTest(Rules rules) {
+        super(rules);
+    }
 
     @Test
     void decidesAChainThatOutlastsTheGraceWithoutAnAvoidableAbort() throws VerificationException {

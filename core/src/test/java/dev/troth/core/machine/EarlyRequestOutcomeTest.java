@@ -25,14 +25,17 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Early requests change when a round is decided, and not what is decided. */
 class EarlyRequestOutcomeTest {
     private static final int SEED_COUNT = Math.max(400, Integer.getInteger("troth.core.seeds", 0));
 
-    @Test
-    void randomRoundHasTheSameOutcomeWithAndWithoutEarlyRequests() {
-        assertThat(listDifferingSeeds(Rules.NEWEST)).isEmpty();
+    @ParameterizedTest
+    @EnumSource(from = "VERSION_3")
+    void randomRoundHasTheSameOutcomeWithAndWithoutEarlyRequests(Rules rules) {
+        assertThat(listDifferingSeeds(rules)).isEmpty();
     }
 
     @Test

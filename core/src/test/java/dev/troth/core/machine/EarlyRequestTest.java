@@ -28,24 +28,28 @@ import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EscrowHolder;
+import dev.troth.proto.GrantRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A one-way trip takes 25 to 35 ms. An earlier round has given the home its round trips. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_3")
 class EarlyRequestTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final long HEAL = DEADLINE + 60_000;
 
-    EarlyRequestTest() {
-        super(Rules.NEWEST);
+    EarlyRequestTest(Rules rules) {
+        super(rules);
     }
 
     @BeforeEach
@@ -108,7 +112,8 @@ class EarlyRequestTest extends Scenario {
 
         federation.runUntil(DEADLINE);
 
-        assertThat(hasRoundEvent(ROUND, RoundEvent::hasAskedEarly)).isFalse();
+        assertThat(hasRoundEvent(ROUND, event -> event.hasAskedEarly() || event.hasGrantsRequested()))
+                .isFalse();
     }
 
     @Test
@@ -135,7 +140,11 @@ class EarlyRequestTest extends Scenario {
         federation.execute("west", AGENT, createWithdraw(ROUND, "p"));
         federation.runUntil(DEADLINE + 100);
 
-        assertThat(hasRoundEvent(ROUND, event -> event.getAskedEarly().getNumbersCount() == 1))
+        assertThat(hasRoundEvent(
+                        ROUND,
+                        event -> event.getAskedEarly().getNumbersCount() == 1
+                                || event.getGrantsRequested().getRequestsList().stream()
+                                        .anyMatch(GrantRequest::getEarly)))
                 .isTrue();
         assertThat(getPledge("west:p").getDisposition()).isEqualTo(DISPOSITION_WITHDRAWN);
         assertThat(getHeldKw("west:plant")).isZero();
@@ -226,28 +235,29 @@ class EarlyRequestTest extends Scenario {
         federation.runUntil(DEADLINE + 1_000);
 
         assertThat(getPledge(calledId).getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
-        assertThat(hasRoundEvent(ROUND, RoundEvent::hasParked)).isEqualTo(secondPrice < 50);
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasParked)).isEqualTo(secondPrice < 50 && !usesGrants());
     }
 
-    /** Expected failure: the dependent pledge is released, so the unconditional one fits. */
+    /** The dependent pledge is released, so the unconditional one fits. Version 3 leaves out both. */
     @Test
-    @Tag("known-issue")
-    void leavesOutAPledgeWhoseSiblingNeededAnUnconfirmedPledgeIfNoTimeIsLeft() {
+    void commitsAPledgeWhoseSiblingNeededAnUnconfirmedPledgeIfNoTimeIsLeft() {
         closeWithALockThatNeedsEast(
                 createRoundTerms(20).setDecideByMillis(DEADLINE + 10_000),
                 createShared("east:plant", 1),
                 createFirm("home:plant", 20));
 
-        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(20);
-        assertThat(getPledge("west:dependent").getDisposition()).isEqualTo(DISPOSITION_CONDITION_UNMET);
-        assertThat(getPledge("west:unconditional").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(usesGrants() ? 40 : 20);
+        assertThat(getPledge("west:dependent").getDisposition())
+                .isEqualTo(usesGrants() ? DISPOSITION_CAPACITY_TAKEN : DISPOSITION_CONDITION_UNMET);
+        assertThat(getPledge("west:unconditional").getDisposition())
+                .isEqualTo(usesGrants() ? DISPOSITION_COMMITTED : DISPOSITION_CAPACITY_TAKEN);
     }
 
-    /** Expected failure: in either order, the pledge of 25 kW fits in the 30 kW and meets the target alone. */
+    /** The pledge of 25 kW fits in the 30 kW and meets the target alone. Version 3 aborts if it comes second. */
     @ParameterizedTest
     @CsvSource({"10, 25, 0", "25, 10, 25"})
-    @Tag("known-issue")
-    void abortsIfASmallPledgeExcludesALargerSibling(long firstKw, long secondKw, long expectedCommittedKw) {
+    void selectsTheSiblingThatMeetsTheTarget(long firstKw, long secondKw, long version3Kw) {
+        long expectedCommittedKw = usesGrants() ? 25 : version3Kw;
         openRound(ROUND, createRoundTerms(15));
         submitAccepted(ROUND, "first", createShared("west:plant", firstKw));
         submitAccepted(ROUND, "second", createShared("west:plant", secondKw));
@@ -258,7 +268,24 @@ class EarlyRequestTest extends Scenario {
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(expectedCommittedKw);
         assertThat(getRound(ROUND).getAbortReason() == ABORT_REASON_TARGET_NOT_MET)
                 .isEqualTo(expectedCommittedKw == 0);
-        assertThat(getPledge("west:second").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+        assertThat(getPledge(secondKw == expectedCommittedKw ? "west:first" : "west:second")
+                        .getDisposition())
+                .isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+    }
+
+    @Test
+    void callsThePledgeThatACheaperSurplusSiblingExcluded() {
+        putResources(50, "west:plant");
+        openRound(ROUND, createRoundTerms(20).setCapKw(20));
+        submitAccepted(ROUND, "p", createFirm("home:plant", 20).setPricePerMwh(50));
+        submitAccepted(ROUND, "large", createShared("west:plant", 30).setPricePerMwh(10));
+        submitAccepted(ROUND, "small", createShared("west:plant", 20).setPricePerMwh(20));
+        putResources(30, "west:plant");
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge("west:small").getEffectIssued()).isTrue();
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(20);
     }
 
     @Test
@@ -379,11 +406,10 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("east:p").getReason()).isEqualTo("total_at_least_kw: 50 of 100 kW");
     }
 
-    /** Expected failure: north is down and has locked half of the resource, beside which the unconditional pledge fits. */
+    /** North is down and has half of the resource, beside which the unconditional pledge fits. Version 3 waits. */
     @ParameterizedTest
     @ValueSource(longs = {24, 36})
-    @Tag("known-issue")
-    void queuesAPledgeWithAFalseConditionAheadOfItsSibling(long unmetKw) {
+    void doesNotWaitForASiblingWithAFalseCondition(long unmetKw) {
         openRound("north:rival", createRoundTerms(20).setDeadlineMillis(DEADLINE - 500));
         openRound(ROUND, createRoundTerms(4).setDecideByMillis(DEADLINE + 2_000));
         submitAccepted("north:rival", "rival", createShared("west:plant", 20));
@@ -398,13 +424,12 @@ class EarlyRequestTest extends Scenario {
 
         federation.runUntil(DEADLINE + 1_000);
 
-        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(usesGrants() ? ROUND_STATUS_FINALIZED : ROUND_STATUS_CLOSING);
     }
 
-    /** Expected failure: the unconditional pledge fits beside the rival's lock. */
+    /** The unconditional pledge fits beside the rival's. Version 3 waits for a grace period. */
     @Test
-    @Tag("known-issue")
-    void blocksASiblingIfAConditionBecomesFalseAfterItsEarlyRequest() {
+    void doesNotWaitForASiblingWhoseConditionBecomesFalseAfterItsEarlyRequest() {
         openRound("north:rival", createRoundTerms(20).setDeadlineMillis(DEADLINE - 500));
         openRound(ROUND, createRoundTerms(4));
         submitAccepted("north:rival", "rival", createShared("west:plant", 20));
@@ -418,7 +443,7 @@ class EarlyRequestTest extends Scenario {
 
         federation.runUntil(DEADLINE + 2_900);
 
-        assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_CLOSING);
+        assertThat(getRound(ROUND).getStatus()).isEqualTo(usesGrants() ? ROUND_STATUS_FINALIZED : ROUND_STATUS_CLOSING);
         federation.runUntil(DEADLINE + 10_000);
         assertThat(getPledge("west:unconditional").getEffectIssued()).isTrue();
     }
@@ -437,11 +462,11 @@ class EarlyRequestTest extends Scenario {
         assertThat(getPledge("west:dependent").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
     }
 
-    /** Expected failure with a sibling: north answers throughout the first attempt, which could finalize in both cases. */
+    /** North answers throughout the first attempt. With a sibling, version 3 starts another, and expires. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void expiresIfARequiredOrganizationFailsDuringAReassignment(boolean hasSibling) {
+    void selectsASiblingWithinTheFirstAttempt(boolean hasSibling) {
+        boolean isExpired = hasSibling && !usesGrants();
         openRound(ROUND, createRoundTerms(40).setWindow(createWindowAtOffsets(10_000, 60_000)));
         submitAccepted(ROUND, "p", createFirm("north:plant", 40));
         submitAccepted(ROUND, "p", createShared("east:plant", 1));
@@ -456,8 +481,8 @@ class EarlyRequestTest extends Scenario {
 
         federation.runUntil(HEAL + 1_000);
 
-        assertThat(getRound(ROUND).getAbortReason() == ABORT_REASON_EXPIRED).isEqualTo(hasSibling);
-        assertThat(getPledge("north:p").getEffectIssued()).isEqualTo(!hasSibling);
+        assertThat(getRound(ROUND).getAbortReason() == ABORT_REASON_EXPIRED).isEqualTo(isExpired);
+        assertThat(getPledge("north:p").getEffectIssued()).isEqualTo(!isExpired);
     }
 
     @Test
@@ -468,7 +493,7 @@ class EarlyRequestTest extends Scenario {
         submitAccepted(ROUND, "second", createShared("west:plant", 20).setPricePerMwh(10));
         putResources(20, "west:plant");
         federation.runUntil(DEADLINE);
-        while (!hasRoundEvent(ROUND, RoundEvent::hasParked)) {
+        while (!usesGrants() && !hasRoundEvent(ROUND, RoundEvent::hasParked)) {
             assertThat(federation.getTimeMillis()).isLessThan(DEADLINE + 1_000);
             federation.runFor(1);
         }

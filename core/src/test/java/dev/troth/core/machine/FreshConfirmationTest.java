@@ -19,15 +19,19 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A round must not act on the word of an organization that may have stopped since. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_3")
 class FreshConfirmationTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final long GRACE = Defaults.GRACE_MILLIS;
     private static final long HEAL = DEADLINE + 60_000;
 
-    FreshConfirmationTest() {
-        super(Rules.NEWEST);
+    FreshConfirmationTest(Rules rules) {
+        super(rules);
     }
 
     @BeforeEach
@@ -81,7 +85,11 @@ class FreshConfirmationTest extends Scenario {
         federation.runUntil(DEADLINE + GRACE + 70);
 
         assertThat(getRound(ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-        assertThat(hasRoundEvent(ROUND, RoundEvent::hasConfirmed)).isTrue();
+        assertThat(hasRoundEvent(
+                        ROUND,
+                        event -> event.hasConfirmed()
+                                || event.getReadinessChanged().getReady()))
+                .isTrue();
     }
 
     @Test

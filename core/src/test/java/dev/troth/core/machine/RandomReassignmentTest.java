@@ -33,21 +33,27 @@ class RandomReassignmentTest {
     @Test
     void keepsThePromises() {
         assertThat(LongStream.range(0, SEED_COUNT)
-                        .filter(RandomReassignmentTest::checkSeed)
+                        .filter(seed -> checkSeed(seed, Rules.VERSION_3))
                         .count())
                 .as("seeds with a reassignment")
                 .isGreaterThan(SEED_COUNT / 20);
     }
 
     @Test
+    void keepsThePromisesWithoutReassignmentsInTheNewestVersion() {
+        assertThat(LongStream.range(0, SEED_COUNT).filter(seed -> checkSeed(seed, Rules.NEWEST)))
+                .isEmpty();
+    }
+
+    @Test
     void doesNotParkWhileAConfirmationIsAwaited() throws VerificationException {
-        Promises.checkAll(runSeed(170));
+        Promises.checkAll(runSeed(170, Rules.VERSION_3));
     }
 
     /** Returns whether a round reassigned a lock. */
-    private static boolean checkSeed(long seed) {
+    private static boolean checkSeed(long seed, Rules rules) {
         try {
-            TestFederation federation = runSeed(seed);
+            TestFederation federation = runSeed(seed, rules);
             Promises.checkAll(federation);
             return ROUND_IDS.stream()
                     .anyMatch(roundId -> federation.getOwner(roundId).listRoundEvents(roundId).stream()
@@ -59,9 +65,9 @@ class RandomReassignmentTest {
         }
     }
 
-    private static TestFederation runSeed(long seed) {
+    private static TestFederation runSeed(long seed, Rules rules) {
         SplittableRandom random = new SplittableRandom(seed);
-        TestFederation federation = new TestFederation(seed, Rules.NEWEST, ORGANIZATION_IDS.toArray(String[]::new));
+        TestFederation federation = new TestFederation(seed, rules, ORGANIZATION_IDS.toArray(String[]::new));
         ORGANIZATION_IDS.forEach(id -> putPlant(federation, id, 1_000));
         for (String roundId : ROUND_IDS) {
             long targetKw = random.nextInt(1, 7);

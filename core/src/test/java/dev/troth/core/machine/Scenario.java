@@ -12,6 +12,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Effect;
@@ -51,6 +52,11 @@ abstract class Scenario {
     Scenario(Rules initialRules, EscrowLimits limits, String... organizationIds) {
         this.initialRules = initialRules;
         federation = new TestFederation(1, initialRules, limits, organizationIds);
+    }
+
+    /** Returns whether rounds close with grants and probes, and not with votes and locks. */
+    boolean usesGrants() {
+        return initialRules.has(Feature.GRANT_CLOSING);
     }
 
     CommandResult putResource(String resourceId, ResourceTerms.Builder terms) {

@@ -17,16 +17,24 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each participant has a firm pledge of 10 kW, and a round trip to the home of up to several seconds. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_3")
 class SlowLinkClosingTest {
     private static final String ROUND = "home:peak";
     private static final List<String> PARTICIPANT_IDS = List.of("a", "b", "c", "d", "e");
 
-    private final TestFederation federation = new TestFederation(1, Rules.NEWEST, "home", "a", "b", "c", "d", "e");
+    private final TestFederation federation;
+
+    SlowLinkClosingTest(Rules rules) {
+        federation = new TestFederation(1, rules, "home", "a", "b", "c", "d", "e");
+    }
 
     /** With a delay that starts after the deadline, the first answers are fast and the pause makes them stale. */
     @ParameterizedTest

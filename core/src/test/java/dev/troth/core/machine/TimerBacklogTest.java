@@ -12,6 +12,8 @@ import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.Event;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import java.util.Collections;
@@ -19,11 +21,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The home has more due timers than a block may fire, and one small round has a later deadline. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_3")
 class TimerBacklogTest extends Scenario {
     private static final String ROUND = "home:small";
     private static final long BLOCK_MILLIS = 100;
+
+    TimerBacklogTest(Rules rules) {
+        super(rules);
+    }
 
     @BeforeEach
     void openSmallRound() {
@@ -86,9 +96,20 @@ class TimerBacklogTest extends Scenario {
             federation.executeCommands("home", OPERATOR, List.of());
         }
 
-        assertThat(federation.getOrganization("home").getNextTimerMillis())
-                .as("the backlog's due time")
-                .isEqualTo(DEADLINE);
+        List<Event> steps = federation.getOrganization("home").events.stream()
+                .filter(event ->
+                        event.getRound().hasDecided() || event.getRound().hasNoticeSent())
+                .toList();
+        long decisionHeight = steps.stream()
+                .filter(event -> event.getActorId().equals(ROUND))
+                .findFirst()
+                .orElseThrow()
+                .getHeight();
+        boolean hasBacklog = federation.getOrganization("home").getNextTimerMillis() == DEADLINE;
+        // In version 4 the answers to probes cause more blocks, which can finish the backlog.
+        assertThat(hasBacklog || (usesGrants() && steps.getLast().getHeight() > decisionHeight))
+                .as("the backlog outlasts the decision")
+                .isTrue();
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(10);
         assertThat(hasRoundEvent(ROUND, RoundEvent::hasConfirmationRequested)).isFalse();
     }

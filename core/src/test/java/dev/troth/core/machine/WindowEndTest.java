@@ -8,18 +8,23 @@ import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** East returns from an outage around the window's end, and has no fault afterwards. Its clock is ahead of the home's. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_3")
 class WindowEndTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final long END = DEADLINE + 20_000;
@@ -28,6 +33,10 @@ class WindowEndTest extends Scenario {
 
     static LongStream streamReturnOffsets() {
         return LongStream.of(-8_000, -5_200, -5_100, -5_000, -3_000, -1_600, -1_000, -150, -100, 0, 1_000);
+    }
+
+    WindowEndTest(Rules rules) {
+        super(rules);
     }
 
     @ParameterizedTest
@@ -55,12 +64,13 @@ class WindowEndTest extends Scenario {
     }
 
     @Test
-    void cappedRoundWaitsForASharedVoteUntilDecideBy() throws VerificationException {
+    void cappedRoundWaitsForASharedPledgeBeforeDecideBy() throws VerificationException {
         putResources(80, "home:plant", "east:plant");
         openRound(ROUND, createRoundTerms(40).setCapKw(80).setDecideByMillis(DEADLINE + 2_000));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createShared("east:plant", 40));
-        federation.pause("east", DEADLINE + 1_500);
+        // Version 4 waits for half of the time, so that a silent owner cannot make the round expire.
+        federation.pause("east", DEADLINE + (usesGrants() ? 900 : 1_500));
         federation.runUntil(END);
 
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(80);
@@ -104,7 +114,7 @@ class WindowEndTest extends Scenario {
         federation.runUntil(DEADLINE - 460);
         federation.pause("north", END + 30_000);
         federation.runUntil(DEADLINE + 1_000);
-        assertThat(hasRoundEvent(ROUND, RoundEvent::hasPrecommitted)).isTrue();
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasPrecommitted)).isEqualTo(!usesGrants());
         federation.pause("home", END + returnOffsetMillis);
         federation.runUntil(END + 7_000);
 
@@ -132,7 +142,7 @@ class WindowEndTest extends Scenario {
         federation.delayLinks("east", roundTripMillis / 2 - 30);
         federation.runUntil(DEADLINE + 120_000);
 
-        assertThat(hasRoundEvent(ROUND, RoundEvent::hasPrecommitted)).isTrue();
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasPrecommitted)).isEqualTo(!usesGrants());
         assertThat(List.of("home:unconditional", "home:p", "east:p"))
                 .allMatch(id -> getPledge(id).getEffectIssued());
         Promises.checkAll(federation);
