@@ -1,13 +1,13 @@
-# Three ways in which a round expires needlessly (open)
+# Three ways in which a round expires needlessly
 
-Models that tested the clearing fixes suspected these from the code. Each now has an expected failure with a control. No fix was built for any.
+Models that tested the clearing fixes suspected these from the code. They remain in rules version 3. The tests show that [rules version 4](level-triggered-closing.md) has none of them.
 The round aborts for everyone, so nothing is half executed.
 
 | Cause | Test |
 | --- | --- |
-| A window ends within 8 s of the deadline, and an unneeded pledge requires a silent organization. The round expires, although an unconditional pledge meets the target | `RoundKnownIssueTest.expiresAShortRoundWhoseDeferredEffectRequiresASilentOrganization` |
-| Blocks that are over 1 s apart count as outages of the home, and each restarts the wait for a missing vote | `RoundKnownIssueTest.restartsGraceUntilExpiryIfEveryBlockFollowsAGap` |
-| A round that could finalize starts another attempt to reassign a lock, and a needed organization fails meanwhile | `EarlyRequestTest.expiresIfARequiredOrganizationFailsDuringAReassignment` |
+| A window ends within 8 s of the deadline, and an unneeded pledge requires a silent organization. The round expires, although an unconditional pledge meets the target | `AvoidableOutcomeTest.finalizesAShortRoundWhoseUnneededPledgeRequiresASilentOrganization` |
+| Blocks that are over 1 s apart count as outages of the home, and each restarts the wait for a missing vote | `AvoidableOutcomeTest.endsGraceAlthoughEveryBlockFollowsAGap` |
+| A round that could finalize starts another attempt to reassign a lock, and a needed organization fails meanwhile | `EarlyRequestTest.selectsASiblingWithinTheFirstAttempt` |
 
 ## Rejected without a run
 

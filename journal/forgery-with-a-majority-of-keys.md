@@ -20,4 +20,4 @@ Only evidence from outside tells them apart, and that is used. A peer that holds
 | Have other organizations sign every block | Local work would stop in a partition |
 
 The fourth case is that a replica which still runs an old release has that release's bugs. No new code runs there. An upgraded organization applies
-its own fixes to [older rounds](../docs/protocol.md#rules-version-2) where they need no new message.
+its own fixes to [older rounds](../docs/earlier-releases.md) where they need no new message.

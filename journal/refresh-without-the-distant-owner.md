@@ -1,4 +1,4 @@
-# A vote before the last refresh makes every effect of a round expire (open)
+# A vote before the last refresh makes every effect of a round expire
 
 **Found by** a model that read the [previous fix](refresh-waits-for-unneeded-answer.md). Reproduced on the state machines, not on real processes.
 
@@ -33,4 +33,4 @@ So I undid it. The last two rows show that 3 s is enough without a pause or a vo
 
 A lead is untraced: at 1 s, an unneeded pledge that requires a paused owner expired all effects on the state machines, and in one run on real processes.
 
-**Test.** `LastRefreshTest.expiresEveryEffectAfterAVoteShortlyBeforeTheLastRefresh` is the expected failure.
+**Test.** `LastRefreshTest.issuesEveryEffectAfterALateAnswer` shows the fault in version 3, and its absence in [rules version 4](level-triggered-closing.md), which has no refresh.

@@ -1,6 +1,6 @@
 # A small shared pledge excludes a larger one, and the round aborts
 
-**Found by** a model that tested the core on real processes. Its random load hit this in 3 of 5,218 rounds. The bug is open.
+**Found by** a model that tested the core on real processes. Its random load hit this in 3 of 5,218 rounds.
 
 **Symptom.** A resource with 60 kW free backs shared pledges of 20 and then 50 kW in a round whose target is 30. The round aborts as `TARGET_NOT_MET`.
 With the order reversed, it finalizes.
@@ -19,4 +19,4 @@ their locks and retried that pledge. The core's random tests and its replay of r
 
 It was dropped because it fixes only some cases and adds a wait. A full fix must choose a subset of each resource's pledges, subject to their conditions, in place of the order of acceptance.
 
-**Test.** `EarlyRequestTest.abortsIfASmallPledgeExcludesALargerSibling` is an expected failure.
+**Test.** `EarlyRequestTest.selectsTheSiblingThatMeetsTheTarget` shows the abort in version 3. In [rules version 4](level-triggered-closing.md), the home chooses that subset.
