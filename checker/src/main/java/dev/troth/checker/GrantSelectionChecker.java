@@ -16,10 +16,12 @@ import java.util.function.Predicate;
 final class GrantSelectionChecker implements SelectionChecker {
     private final RoundModel round;
     private final ClosingModel closing;
+    private final boolean limited;
     private final RoundSolver solver;
     private final Violations violations;
 
-    GrantSelectionChecker(RoundModel round, ClosingModel closing, Violations violations) {
+    GrantSelectionChecker(RoundModel round, ClosingModel closing, boolean limited, Violations violations) {
+        this.limited = limited;
         this.round = round;
         this.closing = closing;
         this.solver = round.getSolver();
@@ -33,7 +35,7 @@ final class GrantSelectionChecker implements SelectionChecker {
         return summary.getShortfallKw() > 0
                 && reachedKw >= solver.conditions.getTotalKw(search.solveUncontested())
                 && reachedKw <= solver.conditions.getTotalKw(search.solveFitting(new BitSet()))
-                && (summary.getSearchLimited()
+                && (limited
                         ? search.isContested()
                         : !search.findsSuperset(new BitSet(), solver.matchTarget(_ -> true)));
     }
@@ -58,7 +60,6 @@ final class GrantSelectionChecker implements SelectionChecker {
                 .filter(isGranted.negate())
                 .forEach(pledge -> violations.add(
                         NO_DOUBLE_COUNT, "round %s selected %s beyond its grant", round.id, pledge.getId()));
-        boolean limited = summary.getSearchLimited();
         if (limited
                 ? !search.isContested() || !search.solveUncontested().stream().allMatch(selected::get)
                 : search.findsSuperset(selected, members -> !members.equals(selected))) {

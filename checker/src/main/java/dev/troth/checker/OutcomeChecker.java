@@ -30,7 +30,7 @@ final class OutcomeChecker {
     private final SelectionChecker selectionChecker;
     private final Violations violations;
 
-    OutcomeChecker(RoundModel round, Violations violations) {
+    OutcomeChecker(RoundModel round, boolean searchLimited, Violations violations) {
         this.round = round;
         this.terms = round.terms;
         this.solver = round.getSolver();
@@ -38,7 +38,7 @@ final class OutcomeChecker {
         this.oracle = solver.conditions;
         this.selectionChecker = round.closing == null
                 ? new VoteSelectionChecker(round, violations)
-                : new GrantSelectionChecker(round, round.closing, violations);
+                : new GrantSelectionChecker(round, round.closing, searchLimited, violations);
         this.violations = violations;
     }
 

@@ -381,7 +381,7 @@ final class RoundModel {
                 .collect(Collectors.toUnmodifiableSet());
         indexesById = Map.of();
         if (readDispositions(decision.getDispositions())) {
-            new OutcomeChecker(this, violations).checkDecision(decision, timeMillis);
+            new OutcomeChecker(this, decision.getSearchLimited(), violations).checkDecision(decision, timeMillis);
             recordRelease(
                     pledges.stream()
                             .filter(pledge -> pledge.isCommitted() && !pledge.deferred)

@@ -1,9 +1,7 @@
 package dev.troth.core.closing;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
-import dev.troth.core.round.HomeContext;
-import dev.troth.core.round.PledgeSets;
-import dev.troth.core.round.RoundActor;
 import java.util.BitSet;
 import java.util.function.Function;
 
@@ -13,7 +11,7 @@ record CappedSelection(Selector.Result selected, Selection called) {
     private static final int MAX_RESELECTION_COUNT = 3;
 
     /** If a surplus pledge has excluded another pledge of its claim, this selects again with the surplus one last. */
-    static CappedSelection applyCap(RoundActor round, Selector.Result selected, BitSet fresh, HomeContext home) {
+    static CappedSelection applyCap(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
         Selections selections = round.getClosingState().getSelections();
         Function<Selector.Result, CappedSelection> capRule = result ->
                 new CappedSelection(result, selections.getSolver().select(result.members(), fresh, home.blockRules()));

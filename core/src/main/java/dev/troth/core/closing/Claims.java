@@ -1,6 +1,5 @@
 package dev.troth.core.closing;
 
-import dev.troth.core.round.AcceptedPledges;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.GrantRequests;
 import dev.troth.proto.RoundEvent;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The claims of one round, in the order of their first pledges. A claim outlasts its withdrawn pledges. */
 final class Claims {
-    private final AcceptedPledges pledges;
+    private final ClosingPledges pledges;
     private final List<Claim> claims = new ArrayList<>();
     private final Map<String, Claim> claimsByResource = new HashMap<>();
     /** Ends with the last shared pledge or later. It is null for a firm pledge. */
@@ -26,7 +25,7 @@ final class Claims {
 
     private int scannedCount;
 
-    Claims(AcceptedPledges pledges) {
+    Claims(ClosingPledges pledges) {
         this.pledges = pledges;
     }
 

@@ -3,10 +3,7 @@ package dev.troth.core.closing;
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 
-import dev.troth.core.round.AcceptedPledges;
-import dev.troth.core.round.HomeContext;
-import dev.troth.core.round.PledgeSets;
-import dev.troth.core.round.RoundActor;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.GraceElapsed;
@@ -22,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * Decides the next event of a round between its deadline and its decision. The rules are level-triggered: they read the
  * round's state and the time, never the input that caused the evaluation, so an additional evaluation is harmless.
  */
-final class ClosingEvaluation {
+public final class ClosingEvaluation {
     /** A request's timeout doubles with each attempt, up to this or the round's grace, whichever is longer. */
     private static final long MAX_DOUBLED_TIMEOUT_MILLIS = 600_000;
 
     private static final int MAX_DOUBLING_COUNT = 20;
 
-    private final RoundActor round;
+    private final ClosingRound round;
     private final HomeContext home;
     private final ClosingState state;
     private final Selections selections;
@@ -39,7 +36,7 @@ final class ClosingEvaluation {
     /** The pledges that may carry the target once their owners are fresh. */
     private final BitSet responsive;
 
-    private ClosingEvaluation(RoundActor round, HomeContext home) {
+    private ClosingEvaluation(ClosingRound round, HomeContext home) {
         this.round = round;
         this.home = home;
         state = round.getClosingState();
@@ -51,7 +48,7 @@ final class ClosingEvaluation {
     }
 
     /** Returns the next event, or null if the round must wait. */
-    static @Nullable RoundEvent decideNextEvent(RoundActor round, HomeContext home) {
+    public static @Nullable RoundEvent decideNextEvent(ClosingRound round, HomeContext home) {
         if (round.isOpen()) {
             return startAttempt(round, home).build();
         }
@@ -69,7 +66,7 @@ final class ClosingEvaluation {
             return null;
         }
         List<String> ownerIds = round.getPledges().getOwners().stream()
-                .mapToObj(round.getAudience()::getOrganizationId)
+                .mapToObj(round::getOrganizationId)
                 .toList();
         return event.addAllFreshness(home.freshness().createEvidence(ownerIds)).build();
     }
@@ -191,14 +188,13 @@ final class ClosingEvaluation {
     }
 
     private BitSet selectByOwner(Predicate<String> isSelectedId) {
-        AcceptedPledges pledges = round.getPledges();
-        BitSet owners = PledgeSets.filter(
-                pledges.getOwners(),
-                owner -> isSelectedId.test(round.getAudience().getOrganizationId(owner)));
+        ClosingPledges pledges = round.getPledges();
+        BitSet owners =
+                PledgeSets.filter(pledges.getOwners(), owner -> isSelectedId.test(round.getOrganizationId(owner)));
         return owners.isEmpty() ? owners : pledges.selectByOwner(owners::get);
     }
 
-    private static RoundEvent.Builder startAttempt(RoundActor round, HomeContext home) {
+    private static RoundEvent.Builder startAttempt(ClosingRound round, HomeContext home) {
         return RoundEvent.newBuilder()
                 .setAttemptStarted(AttemptStarted.newBuilder()
                         .setAttempt(round.getClosingState().getAttempt() + 1)

@@ -2,7 +2,6 @@ package dev.troth.core.closing;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.round.RoundActor;
 import dev.troth.proto.GrantClosingRow;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantReports;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClosingState {
     static final long NOT_READY = 0;
 
-    private final RoundActor round;
+    private final ClosingRound round;
     private final Claims claims;
     private @Nullable Selections selections;
     private int attempt;
@@ -26,7 +25,7 @@ public final class ClosingState {
     private long readyMillis;
     private long requestMillis;
 
-    public ClosingState(RoundActor round, GrantClosingRow row) {
+    public ClosingState(ClosingRound round, GrantClosingRow row) {
         this.round = round;
         claims = new Claims(round.getPledges());
         row.getClaimsList()

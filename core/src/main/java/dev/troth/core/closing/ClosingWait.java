@@ -1,28 +1,23 @@
 package dev.troth.core.closing;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.probe.PeerProbes;
-import dev.troth.core.round.Audience;
-import dev.troth.core.round.HomeContext;
-import dev.troth.core.round.PledgeSets;
-import dev.troth.core.round.RoundActor;
-import dev.troth.core.round.RoundProtocol;
 import java.util.BitSet;
 
 /** Requests the probes of a closing round that has no event, and finds what can give it one. */
-final class ClosingWait {
+public final class ClosingWait {
     /** All rounds probe at its multiples, so they share probes. The blocks at these times keep the running clock counting. */
     private static final long PROBE_INTERVAL_MILLIS = 500;
 
     private ClosingWait() {}
 
-    static RoundProtocol.Wait beginWait(RoundActor round, HomeContext home, PeerProbes probes) {
+    public static Wait beginWait(ClosingRound round, HomeContext home, PeerProbes probes) {
         ClosingState state = round.getClosingState();
-        Audience audience = round.getAudience();
         boolean needsFreshness = round.getTerms().getConfirmFirmPledges();
         BitSet awaited = PledgeSets.filter(
-                round.getPledges().getOwners(), owner -> probes.isOverdue(audience.getOrganizationId(owner)));
+                round.getPledges().getOwners(), owner -> probes.isOverdue(round.getOrganizationId(owner)));
         if (state.isParked()) {
-            return new RoundProtocol.Wait(ClosingTimes.getExpiryMillis(round), awaited);
+            return new Wait(ClosingTimes.getExpiryMillis(round), awaited);
         }
         long intervalStartMillis = home.nowMillis() - home.nowMillis() % PROBE_INTERVAL_MILLIS;
         long untilMillis = Math.min(
@@ -41,7 +36,7 @@ final class ClosingWait {
         long probeMillis = Math.max(intervalStartMillis, state.getRequestMillis());
         BitSet owners = needsFreshness ? round.getPledges().getOwners() : state.findWaitingOwners();
         for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
-            String ownerId = audience.getOrganizationId(owner);
+            String ownerId = round.getOrganizationId(owner);
             boolean isStale = needsFreshness && !probes.isFresh(ownerId, stepMillis);
             probes.requestProbeSince(ownerId, isStale ? Math.max(probeMillis, stepMillis) : probeMillis);
             if (isStale && awaitsAnswers && !awaited.get(owner)) {
@@ -49,6 +44,6 @@ final class ClosingWait {
                 untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));
             }
         }
-        return new RoundProtocol.Wait(untilMillis, awaited);
+        return new Wait(untilMillis, awaited);
     }
 }

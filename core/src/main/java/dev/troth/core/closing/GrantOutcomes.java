@@ -8,12 +8,9 @@ import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
-import dev.troth.core.round.HomeContext;
-import dev.troth.core.round.OutcomeBuilder;
-import dev.troth.core.round.PledgeSets;
-import dev.troth.core.round.RoundActor;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.OutcomeSummary;
@@ -23,8 +20,8 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /** Gives each pledge its disposition, from a selection and the claims' reports. */
-final class GrantOutcomes {
-    private final RoundActor round;
+public final class GrantOutcomes {
+    private final ClosingRound round;
     private final Claims claims;
     private final Solver solver;
     private final OutcomeBuilder outcome;
@@ -35,7 +32,7 @@ final class GrantOutcomes {
     /** The pledges whose conditions hold without {@link #taken}. */
     private final BitSet holding;
 
-    private GrantOutcomes(RoundActor round, BitSet selected, ToLongFunction<Claim> limitKw) {
+    private GrantOutcomes(ClosingRound round, BitSet selected, ToLongFunction<Claim> limitKw) {
         this.round = round;
         claims = round.getClosingState().getClaims();
         Selections selections = round.getClosingState().getSelections();
@@ -49,13 +46,13 @@ final class GrantOutcomes {
     }
 
     /** The cap rule runs on {@code selected}, and keeps the target on the {@code fresh} pledges. */
-    static RoundEvent finalizeRound(RoundActor round, Selector.Result selected, BitSet fresh, HomeContext home) {
+    static RoundEvent finalizeRound(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
         CappedSelection capped = CappedSelection.applyCap(round, selected, fresh, home);
         return new GrantOutcomes(round, capped.selected().members(), Claim::getExpectedKw)
                 .buildFinalization(capped, fresh, home);
     }
 
-    static RoundEvent abortRound(RoundActor round, AbortReason reason, HomeContext home) {
+    public static RoundEvent abortRound(ClosingRound round, AbortReason reason, HomeContext home) {
         if (round.isOpen()) {
             return OutcomeBuilder.abortOpenRound(round, reason, home.nowMillis());
         }
@@ -84,12 +81,10 @@ final class GrantOutcomes {
                 addExcluded(index, DISPOSITION_CONDITION_UNMET, finalSet);
             }
         }
+        outcome.setSearchLimited(selected.isSearchLimited());
         outcome.addConditionInputs(called, home.peerRules());
         return outcome.build(
-                OutcomeSummary.newBuilder()
-                        .setStatus(ROUND_STATUS_FINALIZED)
-                        .setCommittedKw(called.getTotalKw())
-                        .setSearchLimited(selected.isSearchLimited()),
+                OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_FINALIZED).setCommittedKw(called.getTotalKw()),
                 home.nowMillis());
     }
 
@@ -104,8 +99,8 @@ final class GrantOutcomes {
         OutcomeSummary.Builder summary =
                 OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED).setAbortReason(reason);
         if (reason == ABORT_REASON_TARGET_NOT_MET) {
-            summary.setShortfallKw(round.getTargetKw() - solver.getTotalKw(attainable.members()))
-                    .setSearchLimited(attainable.isSearchLimited());
+            summary.setShortfallKw(round.getTargetKw() - solver.getTotalKw(attainable.members()));
+            outcome.setSearchLimited(attainable.isSearchLimited());
         }
         return outcome.build(summary, home.nowMillis());
     }

@@ -1,10 +1,7 @@
 package dev.troth.core.closing;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
-import dev.troth.core.round.AcceptedPledges;
-import dev.troth.core.round.HomeContext;
-import dev.troth.core.round.PledgeSets;
-import dev.troth.core.round.RoundActor;
 import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -20,7 +17,7 @@ final class Selections {
 
     private record Input(LongBuffer limitsKw, BitSet carrying) {}
 
-    private final RoundActor round;
+    private final ClosingRound round;
     private final Claims claims;
     private final Solver solver;
     private final Selector selector;
@@ -30,8 +27,8 @@ final class Selections {
 
     private long @Nullable [] totalsKw;
 
-    Selections(RoundActor round, Claims claims) {
-        AcceptedPledges pledges = round.getPledges();
+    Selections(ClosingRound round, Claims claims) {
+        ClosingPledges pledges = round.getPledges();
         this.round = round;
         this.claims = claims;
         solver = pledges.compileSolver(round.getTerms(), round.getRules());

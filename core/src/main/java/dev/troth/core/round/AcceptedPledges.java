@@ -4,7 +4,9 @@ import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.clearing.Candidate;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.closing.ClosingPledges;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.StoredBytes;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A full chunk is written once, and again only if the state of one of its pledges changes. The last, partial chunk is
  * stored in the round's row, so most rounds have one row. A stored chunk is decoded on first use.
  */
-public final class AcceptedPledges {
+public final class AcceptedPledges implements ClosingPledges {
     static final int ABSENT = PledgeIndex.ABSENT;
     private static final int ORDINARY_OFFER_BYTES = 128;
     private static final PledgeChunk[] NO_CHUNKS = {};
@@ -86,6 +88,7 @@ public final class AcceptedPledges {
         fullChunks = size < CAPACITY ? NO_CHUNKS : new PledgeChunk[size / CAPACITY];
     }
 
+    @Override
     public int size() {
         return size;
     }
@@ -150,10 +153,12 @@ public final class AcceptedPledges {
         getChunk(index).copyOffer(index % CAPACITY, length, output);
     }
 
+    @Override
     public Offer parseOffer(int index) {
         return getChunk(index).parseOffer(index % CAPACITY);
     }
 
+    @Override
     public Solver compileSolver(RoundTerms terms, Rules rules) {
         if (terms.getCapKw() == 0
                 && PledgeSets.select(size, this::isConditional).isEmpty()) {
@@ -182,7 +187,7 @@ public final class AcceptedPledges {
         };
     }
 
-    /** Returns the index in the audience of the organization that made the pledge. */
+    @Override
     public int getOwnerIndex(int index) {
         return getChunk(index).getOwnerIndex(index % CAPACITY);
     }
@@ -191,15 +196,18 @@ public final class AcceptedPledges {
         return audience.getOrganizationId(getOwnerIndex(index));
     }
 
+    @Override
     public long getKw(int index) {
         return getChunk(index).getKw(index % CAPACITY);
     }
 
+    @Override
     public boolean isShared(int index) {
         return getChunk(index).hasFlag(index % CAPACITY, PledgeChunk.SHARED);
     }
 
-    boolean isConditional(int index) {
+    @Override
+    public boolean isConditional(int index) {
         return getChunk(index).hasFlag(index % CAPACITY, PledgeChunk.CONDITIONAL);
     }
 
@@ -209,11 +217,12 @@ public final class AcceptedPledges {
         return chunk.hasFlag(index % CAPACITY, PledgeChunk.COUNTED) ? chunk.getKw(index % CAPACITY) : 0;
     }
 
-    boolean isWithdrawn(int index) {
+    @Override
+    public boolean isWithdrawn(int index) {
         return getState(index).getWithdrawn();
     }
 
-    /** Returns whether the pledge was neither withdrawn nor left out after a decline. */
+    @Override
     public boolean isActive(int index) {
         AcceptedPledgeState state = getState(index);
         return !state.getWithdrawn() && state.getDispositionValue() != Disposition.DISPOSITION_DECLINED_VALUE;
@@ -224,13 +233,13 @@ public final class AcceptedPledges {
         return EffectResponses.isCancelling(getState(index).getEffectResponse());
     }
 
-    /** Returns the indexes in the audience of the organizations that have pledged. The caller must not change the set. */
+    @Override
     public BitSet getOwners() {
         scanNewPledges();
         return Objects.requireNonNull(owners);
     }
 
-    /** The caller must not change the set. */
+    @Override
     public BitSet getShared() {
         scanNewPledges();
         return Objects.requireNonNull(shared);
@@ -240,6 +249,7 @@ public final class AcceptedPledges {
         return PledgeSets.select(size, this::isDeclined);
     }
 
+    @Override
     public BitSet selectByOwner(IntPredicate isSelectedOwner) {
         return PledgeSets.select(size, index -> isSelectedOwner.test(getOwnerIndex(index)));
     }

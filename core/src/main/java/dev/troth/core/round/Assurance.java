@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.AssuranceRow;
 import dev.troth.proto.Warning;
 import java.util.BitSet;

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * The organizations that a round is announced to. A round refers to one by its index here. Immutable, so that the rounds
  * of a home share one instance, which then stays in the processor's cache.
  */
-public final class Audience {
+final class Audience {
     static final int ABSENT = -1;
     private static final String SEPARATOR = ",";
 
@@ -49,7 +49,7 @@ public final class Audience {
         return organizationIds.size();
     }
 
-    public String getOrganizationId(int index) {
+    String getOrganizationId(int index) {
         return organizationIds.get(index);
     }
 

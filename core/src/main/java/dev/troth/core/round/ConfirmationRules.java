@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.ConfirmationRequested;

@@ -1,10 +1,11 @@
 package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.probe.PeerProbes;
-import dev.troth.core.round.RoundProtocol.Wait;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundSettled;
 import java.util.BitSet;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One evaluation of a decided round of rules version 4, at one block time. Its rules apply in this order: notice,
  * activation, settlement. {@link WarningRules} has its own timer, because it outlives the settlement.
  */
-public final class DecidedEvaluation {
+final class DecidedEvaluation {
     private static final long PROBE_INTERVAL_MILLIS = 500;
 
     private final RoundActor round;
@@ -25,7 +26,7 @@ public final class DecidedEvaluation {
     private final Freshness freshness;
     private @Nullable Selection selection;
 
-    public DecidedEvaluation(RoundActor round, Freshness freshness) {
+    DecidedEvaluation(RoundActor round, Freshness freshness) {
         this.round = round;
         this.freshness = freshness;
         pledges = round.getPledges();
@@ -33,7 +34,8 @@ public final class DecidedEvaluation {
     }
 
     /** Returns the next event, or null if the round must wait. */
-    public @Nullable RoundEvent decideNextEvent() {
+    @Nullable
+    RoundEvent decideNextEvent() {
         // A notice cancels the deferred effects that have lost their condition.
         if (settlement.isNoticeDue()) {
             return SettlementEvaluation.decideNotice(round, getSelection());
@@ -49,7 +51,7 @@ public final class DecidedEvaluation {
     }
 
     /** Requires that there is no next event. It probes only if the answers would lead to an activation. */
-    public Wait beginWait(PeerProbes probes) {
+    Wait beginWait(PeerProbes probes) {
         if (settlement.getDeferred().isEmpty()) {
             return new Wait(TimerQueue.NEVER);
         }

@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.EarlyRequest;
 import dev.troth.proto.RoundEvent;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each method takes the lead of every organization, in milliseconds, by its id.
  */
-public final class EarlyEvaluation {
+final class EarlyEvaluation {
     private EarlyEvaluation() {}
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
@@ -88,12 +89,12 @@ public final class EarlyEvaluation {
     }
 
     /** A round that misses its target aborts at the deadline without asking anyone, so it takes no lock. */
-    public static boolean isWorthAsking(RoundActor round) {
+    static boolean isWorthAsking(RoundActor round) {
         return round.getRules().has(Feature.EARLY_REQUESTS) && round.getPledgedKw() >= round.getTargetKw();
     }
 
     /** Leads are read only from this time on, because a round can stay open for hours. */
-    public static long getPlanningMillis(RoundActor round) {
+    static long getPlanningMillis(RoundActor round) {
         return round.getDeadlineMillis() - RoundTrips.MAX_LEAD_MILLIS;
     }
 
@@ -103,7 +104,7 @@ public final class EarlyEvaluation {
     }
 
     /** The home's own pledges answer within the deadline's block. */
-    public static long getRequestMillis(RoundActor round, int ownerIndex, ToIntFunction<String> leads) {
+    static long getRequestMillis(RoundActor round, int ownerIndex, ToIntFunction<String> leads) {
         int leadMillis = ownerIndex == round.getHomeIndex()
                 ? 0
                 : leads.applyAsInt(round.getAudience().getOrganizationId(ownerIndex));

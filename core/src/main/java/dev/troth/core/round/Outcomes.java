@@ -8,7 +8,10 @@ import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.closing.OutcomeBuilder;
+import dev.troth.core.closing.PeerRules;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;

@@ -2,28 +2,18 @@ package dev.troth.core.round;
 
 import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
 
-import dev.troth.core.closing.GrantProtocol;
+import dev.troth.core.closing.HomeContext;
+import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Caller;
 import dev.troth.proto.RoundEvent;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the events that follow from a round's state and the time. The round's version selects it, never the block's. */
-public interface RoundProtocol {
-    /**
-     * What causes the next evaluation, besides a message to the round.
-     *
-     * @param awaitedPeers the indexes in the audience of the organizations whose next ProbeAnswer does
-     */
-    record Wait(long untilMillis, BitSet awaitedPeers) {
-        public Wait(long untilMillis) {
-            this(untilMillis, new BitSet(0));
-        }
-    }
+interface RoundProtocol {
 
     static RoundProtocol of(Rules roundRules) {
         return roundRules.has(Feature.GRANT_CLOSING) ? GrantProtocol.INSTANCE : VoteProtocol.INSTANCE;

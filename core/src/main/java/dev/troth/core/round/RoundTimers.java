@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 
 /** The times at which a round acts without a message. They derive from its state and the block's rules, and are not stored. */
-public final class RoundTimers {
+final class RoundTimers {
     /** Leaves time for the Applied that an activation needs. It is below the wait margin, so it adds no wait. */
     private static final long ACTIVATION_MARGIN_MILLIS = 1_500;
 
@@ -206,12 +206,12 @@ public final class RoundTimers {
         return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_WAIT_MARGIN_MILLIS);
     }
 
-    public static long getDecideByMillis(RoundActor round) {
+    static long getDecideByMillis(RoundActor round) {
         long decideByMillis = round.getTerms().getDecideByMillis();
         return decideByMillis == 0 ? TimerQueue.NEVER : decideByMillis;
     }
 
-    public static long getDeliveryLimitMillis(RoundActor round) {
+    static long getDeliveryLimitMillis(RoundActor round) {
         return round.getTerms().getWindow().getEndMillis() - getDeliveryMarginMillis(round);
     }
 

@@ -2,6 +2,7 @@ package dev.troth.core.round;
 
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;

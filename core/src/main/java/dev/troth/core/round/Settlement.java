@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.RoundRow;
 import java.util.BitSet;
 

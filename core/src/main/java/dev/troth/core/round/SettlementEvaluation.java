@@ -1,7 +1,9 @@
 package dev.troth.core.round;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.closing.PeerRules;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Activate;

@@ -1,5 +1,7 @@
 package dev.troth.core.round;
 
+import dev.troth.core.closing.HomeContext;
+import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;

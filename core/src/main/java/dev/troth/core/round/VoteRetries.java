@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.TakenVote;
 import java.util.BitSet;
 import java.util.HashMap;

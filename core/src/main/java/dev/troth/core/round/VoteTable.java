@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.ClosingRow;
 import dev.troth.proto.LocksReleased;
 import dev.troth.proto.TakenVote;

@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.rules.AcknowledgementTimeout;
 import dev.troth.proto.OutcomeSummary;

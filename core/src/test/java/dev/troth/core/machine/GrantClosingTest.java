@@ -135,7 +135,7 @@ class GrantClosingTest extends Scenario {
                 .toList();
         assertThat(decisions)
                 .hasSize(2)
-                .allMatch(event -> event.getRound().getDecided().getSummary().getSearchLimited());
+                .allMatch(event -> event.getRound().getDecided().getSearchLimited());
         assertThat(decisions).extracting(Event::getHeight).doesNotHaveDuplicates();
     }
 

@@ -51,8 +51,8 @@ enum InputPriority {
         return switch (kind) {
             case null -> BACKGROUND;
             case CONTROL -> BACKGROUND;
-            case PREPARE, CONFIRM, PRECOMMIT, RELEASE_LOCKS, ACTIVATE, NOTICE -> IMMEDIATE;
-            case VOTES, CONFIRMED, RECALL -> CLOSING;
+            case GRANT_REQUESTS, PROBE, PREPARE, CONFIRM, PRECOMMIT, RELEASE_LOCKS, ACTIVATE, NOTICE -> IMMEDIATE;
+            case GRANT_REPORTS, PROBE_ANSWER, VOTES, CONFIRMED, RECALL -> CLOSING;
             default -> NORMAL;
         };
     }

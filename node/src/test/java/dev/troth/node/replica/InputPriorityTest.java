@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.proto.Dispositions;
+import dev.troth.proto.GrantReports;
+import dev.troth.proto.GrantRequests;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.Probe;
+import dev.troth.proto.ProbeAnswer;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamControl;
 import dev.troth.proto.StreamMessage;
@@ -42,6 +46,18 @@ class InputPriorityTest {
         assertThat(classifyMessages(votes, offer)).isEqualTo(CLOSING);
         assertThat(classifyMessages(bystanderOutcome, participantOutcome, votes))
                 .isEqualTo(IMMEDIATE);
+    }
+
+    @Test
+    void grantsAndProbesPrecedeOffers() {
+        assertThat(classifyMessages(createMessage().setGrantRequests(GrantRequests.getDefaultInstance())))
+                .isEqualTo(IMMEDIATE);
+        assertThat(classifyMessages(createMessage().setProbe(Probe.getDefaultInstance())))
+                .isEqualTo(IMMEDIATE);
+        assertThat(classifyMessages(createMessage().setGrantReports(GrantReports.getDefaultInstance())))
+                .isEqualTo(CLOSING);
+        assertThat(classifyMessages(createMessage().setProbeAnswer(ProbeAnswer.getDefaultInstance())))
+                .isEqualTo(CLOSING);
     }
 
     @Test

@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.closing;
 
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -9,6 +9,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.clearing.Explainer;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Feature;
@@ -33,20 +34,21 @@ public final class OutcomeBuilder {
     /** Bounds the size of an outcome. Later pledges with a false condition get their disposition without a reason. */
     private static final int MAX_REASON_COUNT = 10_000;
 
-    private final RoundActor round;
+    private final ClosingRound round;
     private final Dispositions.Builder dispositions = Dispositions.newBuilder();
     private final List<OwnerConditionInputs> conditionInputs = new ArrayList<>();
     private int reasonCount;
     private int takenCount;
+    private boolean searchLimited;
     /** Creating an explainer takes linear time, so each set of pledges gets one. */
     private final IdentityHashMap<BitSet, Explainer> explainers = new IdentityHashMap<>(2);
 
-    public OutcomeBuilder(RoundActor round) {
+    public OutcomeBuilder(ClosingRound round) {
         this.round = round;
     }
 
     /** Aborts a round that has evaluated no condition. */
-    public static RoundEvent abortOpenRound(RoundActor round, AbortReason reason, long nowMillis) {
+    public static RoundEvent abortOpenRound(ClosingRound round, AbortReason reason, long nowMillis) {
         OutcomeBuilder outcome = new OutcomeBuilder(round);
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (round.getPledges().isActive(index)) {
@@ -64,7 +66,7 @@ public final class OutcomeBuilder {
      * applies all of its pledges in one block, so a pledge may rest on its own organization's.
      */
     public BitSet findDeferred(Selection selection, BitSet undeclined, BitSet fresh) {
-        AcceptedPledges pledges = round.getPledges();
+        ClosingPledges pledges = round.getPledges();
         BitSet confirmed = selection.solve(fresh);
         Map<Integer, BitSet> conditionalByOwner = new LinkedHashMap<>();
         BitSet unconfirmed = PledgeSets.subtract(undeclined, confirmed);
@@ -101,13 +103,13 @@ public final class OutcomeBuilder {
 
     /** An owner with one committed pledge needs none, because its decline leaves it no effect to withhold. */
     public void addConditionInputs(Selection selection, PeerRules peerRules) {
-        AcceptedPledges pledges = round.getPledges();
+        ClosingPledges pledges = round.getPledges();
         BitSet members = selection.getMembers();
-        int[] memberCounts = new int[round.getAudience().size()];
+        int[] memberCounts = new int[pledges.getOwners().length()];
         members.stream().forEach(index -> memberCounts[pledges.getOwnerIndex(index)]++);
         members.and(pledges.selectByOwner(ownerIndex -> memberCounts[ownerIndex] > 1));
         selection.computeConditionInputs(members, pledges::getOwnerIndex).forEach((ownerIndex, inputs) -> {
-            String ownerId = round.getAudience().getOrganizationId(ownerIndex);
+            String ownerId = round.getOrganizationId(ownerIndex);
             if (peerRules.getCommonRules(ownerId).has(Feature.CONDITION_INPUTS)) {
                 conditionInputs.add(OwnerConditionInputs.newBuilder()
                         .setOrganizationId(ownerId)
@@ -146,11 +148,16 @@ public final class OutcomeBuilder {
         }
     }
 
+    void setSearchLimited(boolean isLimited) {
+        searchLimited = isLimited;
+    }
+
     public RoundEvent build(OutcomeSummary.Builder summary, long nowMillis) {
         return round.newLinkedEvent()
                 .setDecided(RoundDecided.newBuilder()
                         .setSummary(summary.setDecidedAtMillis(nowMillis))
                         .setDispositions(dispositions)
+                        .setSearchLimited(searchLimited)
                         .addAllConditionInputs(conditionInputs))
                 .build();
     }

@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.closing;
 
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.rules.Rules;

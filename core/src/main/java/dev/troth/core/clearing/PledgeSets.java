@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.clearing;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
@@ -50,7 +50,7 @@ public final class PledgeSets {
         return result;
     }
 
-    static BitSet fromNumbers(List<Integer> numbers) {
+    public static BitSet fromNumbers(List<Integer> numbers) {
         BitSet indexes = new BitSet();
         for (int number : numbers) {
             indexes.set(number - 1);
@@ -59,17 +59,17 @@ public final class PledgeSets {
     }
 
     /** Passes the number of each pledge to {@code consumer}, in ascending order. */
-    static void forEachNumber(BitSet indexes, IntConsumer consumer) {
+    public static void forEachNumber(BitSet indexes, IntConsumer consumer) {
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             consumer.accept(index + 1);
         }
     }
 
-    static ByteString encode(BitSet indexes) {
+    public static ByteString encode(BitSet indexes) {
         return ByteString.copyFrom(indexes.toByteArray());
     }
 
-    static BitSet decode(ByteString bytes) {
+    public static BitSet decode(ByteString bytes) {
         return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
     }
 }

@@ -1,18 +1,20 @@
-package dev.troth.core.closing;
+package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.closing.ClosingEvaluation;
+import dev.troth.core.closing.ClosingWait;
+import dev.troth.core.closing.EarlyGrants;
+import dev.troth.core.closing.GrantOutcomes;
+import dev.troth.core.closing.HomeContext;
+import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.PeerProbes;
-import dev.troth.core.round.DecidedEvaluation;
-import dev.troth.core.round.HomeContext;
-import dev.troth.core.round.RoundActor;
-import dev.troth.core.round.RoundProtocol;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.RoundEvent;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol of rules version 4: owners grant kW, the home selects the pledges, and probes show who is reachable. */
-public enum GrantProtocol implements RoundProtocol {
+enum GrantProtocol implements RoundProtocol {
     INSTANCE;
 
     @Override

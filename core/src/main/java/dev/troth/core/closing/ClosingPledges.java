@@ -1,0 +1,38 @@
+package dev.troth.core.closing;
+
+import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.Offer;
+import dev.troth.proto.RoundTerms;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/** What closing reads of a round's pledges. A pledge's index is its number minus 1, and an owner is an audience index. */
+public interface ClosingPledges {
+    int size();
+
+    Offer parseOffer(int index);
+
+    int getOwnerIndex(int index);
+
+    long getKw(int index);
+
+    boolean isShared(int index);
+
+    boolean isConditional(int index);
+
+    boolean isWithdrawn(int index);
+
+    /** Returns whether the pledge was neither withdrawn nor left out after a decline. */
+    boolean isActive(int index);
+
+    /** Returns the organizations that have pledged. The caller must not change the set. */
+    BitSet getOwners();
+
+    /** The caller must not change the set. */
+    BitSet getShared();
+
+    BitSet selectByOwner(IntPredicate isSelectedOwner);
+
+    Solver compileSolver(RoundTerms terms, Rules rules);
+}
