@@ -51,3 +51,9 @@ subtracted an earlier decline of the same owner. No figure can include another o
 ## Activation
 
 Requiring a new probe after each `Applied` would add a round trip in which a partition leaves a dependent effect unissued, where version 3 issues it. So an `Applied` within 1 s of the decision counts as fresh.
+
+## Two corrections
+
+- A probe's age first ran on block time. After a 5 s pause of the home, every healthy peer was overdue, and a capped round called the home's expensive pledge. An organization's own
+  outage no longer counts, and it produces a block every 500 ms while a peer can become overdue, so that idleness is not taken for an outage.
+- The owner's cancelled kW first changed with its resources' events. The test that rebuilds each actor from its own log failed, so the round now logs that amount.

@@ -34,8 +34,12 @@ decline unless a response or the bundle shows the effect certified more than 1 s
 between the recorder's final reads: one that a client injected there gave 8 false violations. The recorder now flushes the streams and repeats those reads, up
 to 5 passes, until no decline was added meanwhile. The same injection then gave none.
 
-**Still open.** Without that proof, nothing is declined until the agent does so, as [sdk.md](../docs/sdk.md) tells it to.
+**A false decline.** A report subtracted the time since the execution, by the monotonic clock, from a confirmed time. If that clock was a minute ahead at the
+execution and then returned, the interval was negative, and the report a minute too late. With another replica stalled, a timely effect was declined in 1 of 3 simulated runs.
+The interval is now the longer of the wall clock's and the boot clock's, and at least 0.
 
-- A replica that is dead, or has restarted since the commit, may have signed in time. `OverdueEffectTest.givesNoNoticeIfTheStalledReplicasRestartAfterTheWindow`
-  is an expected failure. A restarted replica could know only if it synced a record before each signature.
-- A stall or an outage after the signatures cannot be told from one after the agent's read.
+**Without that proof, nothing is declined.** A replica that is dead, or has restarted since the commit, may have signed in time; it could know only if it synced a record
+before each signature. A stall after the signatures cannot be told from one after the agent's read. From rules version 4, the missing acknowledgement
+[warns the dependents](silent-participants.md) in all of these cases, and before the start.
+
+I kept the decline beside the warning. Rounds of version 3 have no warning, and a decline cancels the dependents, which silence may not: an agent can deliver without acknowledging.

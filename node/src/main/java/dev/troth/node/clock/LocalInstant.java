@@ -26,6 +26,11 @@ public record LocalInstant(long wallMillis, long nanos) {
                 && elapsedNanos < duration.toNanos();
     }
 
+    /** Returns the longer of both clocks' intervals since {@code start}, and at least 0. */
+    public long getMaxMillisSince(LocalInstant start) {
+        return Math.max(0, Math.max(wallMillis - start.wallMillis, NANOSECONDS.toMillis(nanos - start.nanos)));
+    }
+
     /** Returns whether both clocks have advanced equally since {@code start}. */
     boolean isContinuousWith(LocalInstant start) {
         return Math.abs(wallMillis - start.wallMillis - NANOSECONDS.toMillis(nanos - start.nanos))

@@ -6,8 +6,10 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.node.clock.GroupClock;
+import dev.troth.node.clock.LocalInstant;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
+import dev.troth.node.runtime.Environment;
 import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -27,8 +29,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,7 @@ final class OverdueEffectDecliner {
     /** How often a certified block is reported, because a link can drop messages. */
     private static final int MAX_REPORT_COUNT = 30;
 
-    private final LongSupplier nanoClock;
+    private final Environment environment;
     private final String replicaId;
     private final Executor executor;
     private final GroupLinks links;
@@ -78,7 +78,7 @@ final class OverdueEffectDecliner {
     private static final class OverdueBlock {
         final KeySet signingKeySet;
         final long estimatedSealMillis;
-        final long sealNanos;
+        final LocalInstant sealInstant;
 
         /** The overdue effects that this replica has not declined, ascending by the window's end. */
         final Deque<IssuedEffect> effects;
@@ -86,24 +86,29 @@ final class OverdueEffectDecliner {
         long nextReportNanos;
         int reportCount;
 
-        OverdueBlock(KeySet signingKeySet, long estimatedSealMillis, long sealNanos, List<IssuedEffect> effects) {
+        OverdueBlock(
+                KeySet signingKeySet,
+                long estimatedSealMillis,
+                LocalInstant sealInstant,
+                long firstReportNanos,
+                List<IssuedEffect> effects) {
             this.signingKeySet = signingKeySet;
             this.estimatedSealMillis = estimatedSealMillis;
-            this.sealNanos = sealNanos;
+            this.sealInstant = sealInstant;
             this.effects = new ArrayDeque<>(effects);
-            this.nextReportNanos = sealNanos;
+            this.nextReportNanos = firstReportNanos;
         }
     }
 
     OverdueEffectDecliner(
-            LongSupplier nanoClock,
+            Environment environment,
             String replicaId,
             Executor executor,
             GroupLinks links,
             GroupClock clock,
             Readiness readiness,
             CommandRouter router) {
-        this.nanoClock = nanoClock;
+        this.environment = environment;
         this.replicaId = replicaId;
         this.executor = executor;
         this.links = links;
@@ -122,7 +127,7 @@ final class OverdueEffectDecliner {
                 || !readiness.isCommittedAfterStart(height)) {
             return;
         }
-        long nowNanos = nanoClock.getAsLong();
+        LocalInstant now = LocalInstant.readClocks(environment);
         long nowMillis = clock.getTimeMillis().orElse(Long.MIN_VALUE);
         List<IssuedEffect> effects = block.getOutput().effects().stream()
                 .filter(effect -> effect.window().getEndMillis() <= nowMillis)
@@ -131,7 +136,8 @@ final class OverdueEffectDecliner {
         if (effects.isEmpty()) {
             return;
         }
-        var overdue = new OverdueBlock(block.getSigningKeySet(), nowMillis, nowNanos, effects);
+        var overdue =
+                new OverdueBlock(block.getSigningKeySet(), nowMillis, now, environment.getMonotonicNanos(), effects);
         executor.execute(() -> {
             if (blocksByHeight.size() < MAX_BLOCK_COUNT) {
                 blocksByHeight.put(height, overdue);
@@ -171,7 +177,7 @@ final class OverdueEffectDecliner {
     }
 
     private void sendReport(long height, OverdueBlock block) {
-        if (nanoClock.getAsLong() - block.nextReportNanos < 0) {
+        if (environment.getMonotonicNanos() - block.nextReportNanos < 0) {
             return;
         }
         Long unsignedUntilMillis = getReports(height).get(replicaId);
@@ -181,11 +187,11 @@ final class OverdueEffectDecliner {
             if (confirmedMillis.isEmpty()) {
                 return;
             }
-            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - block.sealNanos);
+            long elapsedMillis = LocalInstant.readClocks(environment).getMaxMillisSince(block.sealInstant);
             unsignedUntilMillis = Math.min(block.estimatedSealMillis, confirmedMillis.getAsLong() - elapsedMillis);
             getReports(height).put(replicaId, unsignedUntilMillis);
         }
-        block.nextReportNanos = nanoClock.getAsLong() + REPORT_INTERVAL.toNanos();
+        block.nextReportNanos = environment.getMonotonicNanos() + REPORT_INTERVAL.toNanos();
         if (height <= publishedHeight) {
             block.reportCount++;
         }

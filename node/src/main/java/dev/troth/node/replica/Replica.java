@@ -154,8 +154,8 @@ public final class Replica implements ReplicaService {
         progress = new ProgressMonitor(environment, replicaId, stages, log, clock, history::getCertifiedHeight);
         readiness = new Readiness(
                 config, stages.publish(), log, clock, history, signer, repair, progress, peers::getMaxReportedHeight);
-        overdueEffects = new OverdueEffectDecliner(
-                environment::getMonotonicNanos, replicaId, stages.publish(), links, clock, readiness, router);
+        overdueEffects =
+                new OverdueEffectDecliner(environment, replicaId, stages.publish(), links, clock, readiness, router);
         pipeline = new ExecutionPipeline(
                 stages,
                 new BlockSource(history, log, transfers),
