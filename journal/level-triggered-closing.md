@@ -26,6 +26,7 @@ It had been checked with a model that had no caps, outages of the home or short 
 | A capped round waits for every owner only within grace | When grace ends, only the home is fresh. It called its own pledge at 50 instead of a healthy owner's at 10 | It also waits for owners that are not overdue, up to a cutoff |
 | A probe is overdue by block time | After a pause of the home for 5 s, every peer was overdue. It called the pledge at 900 instead of that at 10 | The running clock counts |
 | Selecting by price makes reassignment needless | Under a cap of 20 kW, a cheap 30 kW pledge excludes a 20 kW sibling and is then surplus | Select again with surplus pledges last. Removing them instead could give a set that is not maximal |
+| Above 10 pledges, a claim's bound is the lesser of its limit and its total | 30 siblings of 10 kW ahead of one of 395 kW exhausted the search, and the round aborted | The total omits the pledges that no longer fit |
 | The cutoff is halfway from the deadline | A home that returns after it would finalize without asking for any grant | Halfway from the attempt's start |
 | With `confirm_firm_pledges=false`, nobody is overdue | A round that needs a silent owner's grant would never park, and block its rivals for the whole outage | An owner that owes a grant is probed |
 | No decision defers an effect in the last 1.5 s | That rule is the cause of the short window's expiry | It waits only for owners that are not overdue. The target never rests on a deferred effect, so its expiry splits nothing |

@@ -153,7 +153,12 @@ final class ContestedSearch {
             int undecidedCount = 0;
             long totalKw = 0;
             for (int index : claim.pledgeIndexes) {
-                if (carried.get(index) && !kept.get(index)) {
+                if (!carried.get(index) || kept.get(index)) {
+                    continue;
+                }
+                if (solver.getPledgedKw(index) > claim.remainingKw) {
+                    boundKw -= solver.getCountedKw(index);
+                } else {
                     if (undecidedCount < MAX_SUBSET_PLEDGES) {
                         undecidedKw[undecidedCount] = solver.getCountedKw(index);
                     }

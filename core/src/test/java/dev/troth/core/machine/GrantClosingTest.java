@@ -109,6 +109,21 @@ class GrantClosingTest extends Scenario {
         assertThat(getPledge("west:later").getEffectIssued()).isTrue();
     }
 
+    @Test
+    void selectsALargePledgeBehindManySmallSiblings() {
+        putResources(1_000, "home:plant");
+        openRound(ROUND, createRoundTerms(350));
+        for (int index = 0; index < 30; index++) {
+            submitAccepted(ROUND, "small" + index, createShared("home:plant", 10));
+        }
+        submitAccepted(ROUND, "large", createShared("home:plant", 395));
+        putResources(400, "home:plant");
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(395);
+    }
+
     /** No subset of the even amounts meets the odd target within the odd capacity, and no bound shows that. */
     @Test
     void chargesALimitedSearchToItsBlock() {

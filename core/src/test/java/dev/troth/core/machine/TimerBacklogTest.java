@@ -90,6 +90,8 @@ class TimerBacklogTest extends Scenario {
     /** Gives the home one block for each {@link #BLOCK_MILLIS}, and one for each delivery. */
     private void assertSmallRoundPassesTheBacklog() {
         federation.runUntil(DEADLINE - 1);
+        // Each of their answers to probes would add a block.
+        List.of("west", "north").forEach(id -> federation.isolate(id, Long.MAX_VALUE));
         federation.delayTimers("home", Long.MAX_VALUE);
         for (int index = 0; index < 3; index++) {
             federation.runUntil(DEADLINE + index * BLOCK_MILLIS);
