@@ -11,9 +11,11 @@ import dev.troth.proto.BatchProof;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
+import dev.troth.proto.BundleCause;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Event;
 import dev.troth.proto.MessageLocation;
+import dev.troth.proto.PeerFreshness;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
@@ -26,7 +28,7 @@ import java.util.function.LongFunction;
 
 /**
  * Writes a round's bundle from its home's blocks. It follows {@code previous_height}, so it reads only the blocks that
- * hold an event of the round, and holds one at a time.
+ * hold an event of the round or one of its {@link ProbeAnswers}, and holds at most two at a time.
  */
 public final class BundleExporter {
     private final LongFunction<ArchivedBlock> readBlock;
@@ -75,17 +77,27 @@ public final class BundleExporter {
         Map<BatchProof, Integer> batchIndexes = new LinkedHashMap<>();
         for (Event event : events) {
             if (event.getRound().hasCause()) {
-                MessageLocation cause = event.getRound().getCause();
-                block.addCausesBuilder()
-                        .setMessage(proofs.getMessageProof(cause))
-                        .setBatchIndex(
-                                batchIndexes.computeIfAbsent(proofs.getBatchProof(cause), _ -> batchIndexes.size()));
+                block.addCauses(proveMessage(proofs, event.getRound().getCause(), batchIndexes));
+            }
+            for (PeerFreshness peer : ProbeAnswers.listProven(event.getRound())) {
+                BlockProofs answerProofs = peer.getAnswerHeight() == event.getHeight()
+                        ? proofs
+                        : BlockProofs.fromArchive(readBlock.apply(peer.getAnswerHeight()), getKeyHistory);
+                block.addProbeAnswers(proveMessage(answerProofs, ProbeAnswers.getLocation(peer), batchIndexes));
             }
         }
         batchIndexes
                 .keySet()
                 .forEach(batch -> block.addBatches(batch.toBuilder().clearKeyHistory()));
         return block;
+    }
+
+    private static BundleCause proveMessage(
+            BlockProofs proofs, MessageLocation location, Map<BatchProof, Integer> batchIndexes) {
+        return BundleCause.newBuilder()
+                .setMessage(proofs.getMessageProof(location))
+                .setBatchIndex(batchIndexes.computeIfAbsent(proofs.getBatchProof(location), _ -> batchIndexes.size()))
+                .build();
     }
 
     private static void recordEpoch(Certificate certificate, Map<String, Long> lastEpochs) {

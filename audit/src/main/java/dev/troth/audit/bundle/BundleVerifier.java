@@ -15,6 +15,7 @@ import dev.troth.proto.BundleCause;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.MessageLocation;
+import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RunProof;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
@@ -24,6 +25,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies a bundle with the federation file alone: its certificates, its events, its messages and its decisions. */
 public final class BundleVerifier {
@@ -85,6 +88,7 @@ public final class BundleVerifier {
             throw new VerificationException(subject + " lists no event");
         }
         Iterator<BundleCause> remainingCauses = block.getCausesList().iterator();
+        Iterator<BundleCause> remainingAnswers = block.getProbeAnswersList().iterator();
         for (RunProof run : block.getRunsList()) {
             for (Event event : verifyRun(run, header)) {
                 checkNextEvent(event);
@@ -95,14 +99,17 @@ public final class BundleVerifier {
                         ? verifyCause(remainingCauses, event, certificates.batches())
                                 .header()
                         : header;
+                for (PeerFreshness peer : ProbeAnswers.listProven(event.getRound())) {
+                    verifyProbeAnswer(remainingAnswers, event, peer, certificates.batches());
+                }
                 events.add(new VerifiedRound.CertifiedEvent(event, header, causeHeader));
             }
         }
-        long usedBatchCount = block.getCausesList().stream()
+        long usedBatchCount = Stream.concat(block.getCausesList().stream(), block.getProbeAnswersList().stream())
                 .map(BundleCause::getBatchIndex)
                 .distinct()
                 .count();
-        if (remainingCauses.hasNext() || usedBatchCount != block.getBatchesCount()) {
+        if (remainingCauses.hasNext() || remainingAnswers.hasNext() || usedBatchCount != block.getBatchesCount()) {
             throw new VerificationException(subject + " lists a message or a batch that caused no event");
         }
     }
@@ -138,15 +145,12 @@ public final class BundleVerifier {
 
     private VerifiedMessage verifyCause(Iterator<BundleCause> remainingCauses, Event event, List<VerifiedBatch> batches)
             throws VerificationException {
-        BundleCause entry = remainingCauses.hasNext() ? remainingCauses.next() : null;
-        if (entry == null || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()) {
+        VerifiedMessage message = verifyNextMessage(remainingCauses, batches);
+        if (message == null) {
             throw createFailure(event, "lacks the proof of the message that caused it");
         }
-        VerifiedMessage message = batches.get(entry.getBatchIndex()).verifyMessage(entry.getMessage());
         MessageLocation cause = event.getRound().getCause();
-        if (!message.sender().equals(cause.getSender())
-                || !message.receiver().equals(Identifiers.getOrganizationId(roundId))
-                || message.sequence() != cause.getSequence()) {
+        if (!hasLocation(message, cause)) {
             throw createFailure(event, "has the proof of another message than its cause");
         }
         Long lastSequence = lastSequenceBySender.put(message.sender(), message.sequence());
@@ -155,6 +159,39 @@ public final class BundleVerifier {
         }
         causes.put(cause.toBuilder().setHeight(event.getHeight()).build(), message.message());
         return message;
+    }
+
+    /** The answer repeats the time of the home's probe, so its sender certifies how recently it was reachable. */
+    private void verifyProbeAnswer(
+            Iterator<BundleCause> remainingAnswers, Event event, PeerFreshness peer, List<VerifiedBatch> batches)
+            throws VerificationException {
+        VerifiedMessage answer = verifyNextMessage(remainingAnswers, batches);
+        if (answer == null
+                || !hasLocation(answer, ProbeAnswers.getLocation(peer))
+                || answer.message().getProbeAnswer().getRequestTimeMillis() != peer.getRequestTimeMillis()) {
+            throw createFailure(
+                    event,
+                    "lacks the proof that " + peer.getOrganizationId() + " answered a probe with time_millis="
+                            + peer.getRequestTimeMillis());
+        }
+        if (peer.getRequestTimeMillis() > event.getTimeMillis()) {
+            throw createFailure(event, "precedes the probe of " + peer.getOrganizationId() + " that it rests on");
+        }
+    }
+
+    /** Returns null if there is no next entry, or if it names no batch. */
+    private static @Nullable VerifiedMessage verifyNextMessage(
+            Iterator<BundleCause> entries, List<VerifiedBatch> batches) throws VerificationException {
+        BundleCause entry = entries.hasNext() ? entries.next() : null;
+        return entry == null || entry.getBatchIndex() < 0 || entry.getBatchIndex() >= batches.size()
+                ? null
+                : batches.get(entry.getBatchIndex()).verifyMessage(entry.getMessage());
+    }
+
+    private boolean hasLocation(VerifiedMessage message, MessageLocation location) {
+        return message.sender().equals(location.getSender())
+                && message.receiver().equals(Identifiers.getOrganizationId(roundId))
+                && message.sequence() == location.getSequence();
     }
 
     private static VerificationException createFailure(Event event, String reason) {

@@ -1,5 +1,8 @@
 package dev.troth.audit.crosslog;
 
+import static dev.troth.proto.LockState.LOCK_STATE_PRECOMMITTED;
+import static dev.troth.proto.LockState.LOCK_STATE_RECALLED;
+
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Feature;
@@ -30,6 +33,7 @@ public final class OrganizationLog {
         final String roundId;
         final Window window;
         final long kw;
+        final boolean shared;
 
         @Nullable
         PledgeResolved resolution;
@@ -59,7 +63,8 @@ public final class OrganizationLog {
             this.roundId = roundId;
             this.window = window;
             kw = terms.getKw();
-            claimedKw = terms.getEscrow() == Escrow.ESCROW_SHARED ? 0 : kw;
+            shared = terms.getEscrow() == Escrow.ESCROW_SHARED;
+            claimedKw = shared ? 0 : kw;
         }
     }
 
@@ -170,6 +175,14 @@ public final class OrganizationLog {
                     default -> 0;
                 };
             }
+            case GRANT_REQUESTED ->
+                consumeDeclined(
+                        event.getRoundId(),
+                        resourceId,
+                        event.getGrantRequested().getConsumedKw());
+            case GRANT_ENDED ->
+                consumeDeclined(
+                        event.getRoundId(), resourceId, event.getGrantEnded().getConsumedKw());
             case RESOLVED -> resolvePledge(pledgeId, event.getResolved(), resourceId);
             case EFFECT_ISSUED -> issueEffect(pledgeId, event.getEffectIssued().getKw(), logged.getTimeMillis());
             case EFFECT_RESPONDED -> {
@@ -193,7 +206,14 @@ public final class OrganizationLog {
         if (pledge.cancelledHeight == 0) {
             pledge.claimedKw = resolution.getCommittedKw();
             consumeCapacity(pledgeId, resourceId);
+        } else if (usesGrant(pledge)) {
+            consumeDeclined(pledge.roundId, resourceId, resolution.getCommittedKw());
         }
+    }
+
+    /** A declined pledge consumes its part of a grant only when that falls. */
+    private void consumeDeclined(String roundId, String resourceId, long kw) {
+        getResource(resourceId).consumeDeclinedGrant(roundId, Objects.requireNonNull(windowsByRound.get(roundId)), kw);
     }
 
     /** A decline before the outcome consumes what the pledge holds, whatever the outcome. */
@@ -209,7 +229,9 @@ public final class OrganizationLog {
 
     private void applyCancellation(String pledgeId, String resourceId, long height) {
         LocalPledge pledge = getPledge(pledgeId);
-        if (pledge.resolution == null) {
+        if (pledge.resolution == null && usesGrant(pledge)) {
+            getResource(resourceId).declineGrant(pledge.roundId, pledge.kw);
+        } else if (pledge.resolution == null) {
             consumeCapacity(pledgeId, resourceId);
         }
         getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
@@ -244,6 +266,10 @@ public final class OrganizationLog {
         if (!accepted && pledge.cancelledHeight != 0 && pledge.reportedHeight == 0) {
             pledge.reportedHeight = height;
         }
+    }
+
+    private boolean usesGrant(LocalPledge pledge) {
+        return pledge.shared && getRoundRules(pledge).has(Feature.GRANT_CLOSING);
     }
 
     private Rules getRoundRules(LocalPledge pledge) {

@@ -8,6 +8,7 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.json.Times;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ final class ResourceCommitments {
     /** The commitments that were declined since the terms last changed. */
     private final List<Declined> declined = new ArrayList<>();
 
+    /** By round id: the kW that were declined since the terms last changed, and that a grant may still hold. */
+    private final Map<String, Long> declinedGrantsKw = new HashMap<>();
+
     /** The terms that an admin has set. Its energy budgets stay in force beside an agent's. */
     private ResourceTerms ceiling = ResourceTerms.getDefaultInstance();
 
@@ -46,6 +50,21 @@ final class ResourceCommitments {
         }
         declined.forEach(commitment -> add(commitment.window(), -commitment.kw()));
         declined.clear();
+        declinedGrantsKw.clear();
+    }
+
+    void declineGrant(String roundId, long kw) {
+        declinedGrantsKw.merge(roundId, kw, Long::sum);
+    }
+
+    /** Counts the part of {@code kw} that was declined under the current terms. */
+    void consumeDeclinedGrant(String roundId, Window window, long kw) {
+        long countedKw = Math.min(kw, declinedGrantsKw.getOrDefault(roundId, 0L));
+        if (countedKw > 0) {
+            declinedGrantsKw.merge(roundId, -countedKw, Long::sum);
+            add(window, countedKw);
+            markDeclined(window, countedKw);
+        }
     }
 
     void markDeclined(Window window, long kw) {

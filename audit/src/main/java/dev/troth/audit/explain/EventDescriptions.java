@@ -2,33 +2,40 @@ package dev.troth.audit.explain;
 
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
+import dev.troth.audit.bundle.ProbeAnswers;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.VerifiedMessage;
 import dev.troth.proto.Activate;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantRequest;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OfferAnswered;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
+import dev.troth.proto.Warning;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import dev.troth.protocol.json.Times;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** One line of English for each event or certified message of a round. */
 public final class EventDescriptions {
-    private static final int MAX_LISTED_PLEDGES = 5;
+    private static final int MAX_LISTED_COUNT = 5;
 
     private final IntFunction<String> getPledgeId;
 
@@ -64,7 +71,11 @@ public final class EventDescriptions {
                 : verified.sender() + " sent " + Json.print(message) + " to " + verified.receiver();
     }
 
-    String describeEvent(RoundEvent event) {
+    String describeEvent(RoundEvent event, long timeMillis) {
+        return describeStep(event) + describeFreshness(event, timeMillis);
+    }
+
+    private String describeStep(RoundEvent event) {
         return switch (event.getKindCase()) {
             case OPENED ->
                 describeCaller(event.getOpened().getOpener()) + " opened the round for "
@@ -89,12 +100,9 @@ public final class EventDescriptions {
             case PRECOMMITTED ->
                 "became certain to finalize, and precommitted "
                         + listPledges(event.getPrecommitted().getNumbersList());
-            case WARNING_SENT ->
-                "reported that " + event.getWarningSent().getAssuredKw() + " kW are assured; unconfirmed: "
-                        + event.getWarningSent().getUnconfirmedOrganizationsList();
             case GRACE_RESTARTED -> "restarted the grace period after a leader change or a jump in block time";
             case GRACE_ELAPSED -> "the grace period elapsed";
-            case PARKED -> "parked the round until the votes show that it could finalize";
+            case PARKED -> "parked the round until the owners' answers show that it could finalize";
             case DECIDED ->
                 describeOutcome(event.getDecided().getSummary())
                         + (event.getDecided().hasCancelledBy()
@@ -109,9 +117,16 @@ public final class EventDescriptions {
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
                         + formatEnum(event.getEffectReported().getResponse());
-            case GRANTS_REQUESTED -> "requested grants";
-            case GRANTS_REPORTED -> "reported grants";
-            case READINESS_CHANGED -> event.getReadinessChanged().getReady() ? "became ready" : "was no longer ready";
+            case GRANTS_REQUESTED ->
+                "requested "
+                        + listItems(event.getGrantsRequested().getRequestsList(), EventDescriptions::describeRequest);
+            case GRANTS_REPORTED ->
+                "granted " + listItems(event.getGrantsReported().getReportsList(), EventDescriptions::describeReport);
+            case READINESS_CHANGED ->
+                event.getReadinessChanged().getReady()
+                        ? "could meet the target, and awaited only fresh probe answers"
+                        : "no longer awaited only fresh probe answers";
+            case WARNING_SENT -> describeWarning(event.getWarningSent());
             case ASKED_EARLY ->
                 "asked before the deadline for votes on "
                         + listPledges(event.getAskedEarly().getNumbersList())
@@ -181,14 +196,54 @@ public final class EventDescriptions {
                 .collect(Collectors.joining("; ", "voted ", ""));
     }
 
+    private static String describeRequest(GrantRequest request) {
+        return request.getRequestedKw() + " kW of " + request.getResource() + " (request " + request.getSequence()
+                + (request.getKeepKw() == 0 ? "" : ", keeps " + request.getKeepKw() + " kW")
+                + (request.getIntendedKw() == 0 ? "" : ", intends to commit " + request.getIntendedKw() + " kW") + ")";
+    }
+
+    private static String describeReport(GrantReport report) {
+        long recalledKw = report.getGrantedKw() - report.getKeepKw();
+        return report.getGrantedKw() + " kW of " + report.getResource() + " (request " + report.getSequence() + ", "
+                + report.getExpectedKw() + " kW expected, " + report.getAttainableKw() + " kW attainable"
+                + (recalledKw == 0 ? "" : ", " + recalledKw + " kW recalled")
+                + (report.getWaiting() ? ", waiting)" : ")");
+    }
+
+    private String describeWarning(Warning warning) {
+        return warning.getUnconfirmedOrganizationsCount() == 0
+                ? "cleared the warning, with " + warning.getAssuredKw() + " kW assured"
+                : "warned that " + warning.getAssuredKw() + " kW are assured; unconfirmed: "
+                        + listItems(warning.getUnconfirmedOrganizationsList(), id -> id) + "; not acknowledged: "
+                        + listPledges(warning.getUnacknowledgedNumbersList()) + "; condition at risk: "
+                        + listPledges(warning.getAtRiskNumbersList());
+    }
+
+    private static String describeFreshness(RoundEvent event, long timeMillis) {
+        List<PeerFreshness> answers = ProbeAnswers.listProven(event).stream()
+                .sorted(Comparator.comparingLong(PeerFreshness::getRequestTimeMillis))
+                .toList();
+        List<PeerFreshness> overdue = event.getFreshnessList().stream()
+                .filter(PeerFreshness::getOverdue)
+                .toList();
+        return (answers.isEmpty()
+                        ? ""
+                        : "; age of the last answered probe: "
+                                + listItems(
+                                        answers,
+                                        peer -> peer.getOrganizationId() + " "
+                                                + (timeMillis - peer.getRequestTimeMillis()) + " ms"))
+                + (overdue.isEmpty() ? "" : "; overdue: " + listItems(overdue, PeerFreshness::getOrganizationId));
+    }
+
     private String listPledges(List<Integer> numbers) {
-        String listed = numbers.stream()
-                .limit(MAX_LISTED_PLEDGES)
-                .map(getPledgeId::apply)
-                .collect(Collectors.joining(", "));
-        if (numbers.size() > MAX_LISTED_PLEDGES) {
-            return listed + " and " + (numbers.size() - MAX_LISTED_PLEDGES) + " more";
-        }
-        return numbers.isEmpty() ? "no pledge" : listed;
+        return numbers.isEmpty() ? "no pledge" : listItems(numbers, getPledgeId::apply);
+    }
+
+    private static <T> String listItems(List<T> items, Function<T, String> describeItem) {
+        String listed = items.stream().limit(MAX_LISTED_COUNT).map(describeItem).collect(Collectors.joining(", "));
+        return items.size() > MAX_LISTED_COUNT
+                ? listed + " and " + (items.size() - MAX_LISTED_COUNT) + " more"
+                : listed;
     }
 }

@@ -38,7 +38,8 @@ public final class ExplanationCsv {
                 "effect_response",
                 "effect_state",
                 "condition_lost",
-                "complete_before");
+                "complete_before",
+                "warning");
         for (PledgeExplanation pledge : explanation.getPledgesList()) {
             PledgeTerms terms = pledge.getTerms();
             printRow(
@@ -59,7 +60,8 @@ public final class ExplanationCsv {
                     formatEnum(pledge.getEffectResponse()),
                     formatEnum(pledge.getEffectState()),
                     pledge.getConditionLost(),
-                    formatTime(explanation.getCompleteBeforeMillis()));
+                    formatTime(explanation.getCompleteBeforeMillis()),
+                    formatEnum(pledge.getWarning()));
         }
     }
 

@@ -42,12 +42,14 @@ public final class RoundExplainer {
         EventDescriptions descriptions =
                 new EventDescriptions(number -> explainer.getPledge(number).getId());
         EffectEvidence evidence = new EffectEvidence(explainer::getPledge);
+        AssuranceEvidence assurance = new AssuranceEvidence();
         String homeId = Identifiers.getOrganizationId(round.roundId());
         for (CertifiedEvent certified : round.events()) {
             Event event = certified.event();
             RoundEvent roundEvent = event.getRound();
             explainer.applyEvent(roundEvent, event.getTimeMillis());
             evidence.applyEvent(certified);
+            assurance.applyEvent(roundEvent, event.getTimeMillis());
             explainer.explanation.addTimeline(TimelineEntry.newBuilder()
                     .setSequence(event.getSequence())
                     .setTimeMillis(event.getTimeMillis())
@@ -57,13 +59,14 @@ public final class RoundExplainer {
                     .setOrganizationId(
                             roundEvent.hasCause() ? roundEvent.getCause().getSender() : homeId)
                     .setKind(roundEvent.getKindCase().name().toLowerCase(Locale.ROOT))
-                    .setDescription(descriptions.describeEvent(roundEvent)));
+                    .setDescription(descriptions.describeEvent(roundEvent, event.getTimeMillis())));
         }
         for (int number = 1; number <= explainer.accepted.size(); number++) {
             if (explainer.getPledge(number).getCommittedKw() > 0) {
                 evidence.explainEffect(number);
             }
         }
+        assurance.explainAssurance(explainer.explanation, explainer::getPledge);
         explainer.offers.forEach(explainer.explanation::addPledges);
         BlockHeader lastHeader = round.events().getLast().header();
         return explainer
@@ -140,7 +143,7 @@ public final class RoundExplainer {
                         ? "it no longer fit within its resource's limits"
                         : "its shared capacity was taken by " + String.join(", ", detail.getTakenByList());
             case DISPOSITION_UNCONFIRMED ->
-                "its shared capacity was not locked within the grace period, or by the cutoff before the window's end";
+                "its shared capacity was not locked or granted within the grace period, or by the cutoff before the window's end";
             case DISPOSITION_WITHDRAWN -> Objects.requireNonNull(withdrawals.get(pledge.getId()));
             case DISPOSITION_ROUND_ABORTED ->
                 "the round " + EventDescriptions.describeOutcome(explanation.getOutcome())

@@ -40,6 +40,13 @@ final class BundleText {
             out.println("remaining " + Quantities.formatPower(explanation.getRemainingKw()));
         }
 
+        if (explanation.hasAssuredKw()) {
+            out.println("assured " + Quantities.formatPower(explanation.getAssuredKw())
+                    + (explanation.getUnconfirmedOrganizationsCount() == 0
+                            ? ""
+                            : ", unconfirmed: " + String.join(", ", explanation.getUnconfirmedOrganizationsList())));
+        }
+
         Table timeline = new Table("EVENT", "TIME", "HEIGHT", "KEY EPOCH", "ORGANIZATION", "DESCRIPTION");
         for (TimelineEntry entry : explanation.getTimelineList()) {
             timeline.addRow(

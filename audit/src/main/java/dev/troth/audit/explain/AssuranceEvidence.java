@@ -1,0 +1,80 @@
+package dev.troth.audit.explain;
+
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.core.clearing.Candidate;
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeExplanation;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundExplanation;
+import dev.troth.proto.RoundOpened;
+import dev.troth.proto.Warning;
+import dev.troth.proto.WarningReason;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Derives {@code assured_kw} and the last warning from the log of a round whose rules have them. */
+final class AssuranceEvidence {
+    private final List<Candidate> candidates = new ArrayList<>();
+
+    /** The indexes of the pledges whose acknowledgement reached the home before the window's end, and still stands. */
+    private final BitSet acknowledged = new BitSet();
+
+    private RoundOpened opened = RoundOpened.getDefaultInstance();
+    private Warning warning = Warning.getDefaultInstance();
+
+    void applyEvent(RoundEvent event, long timeMillis) {
+        if (event.hasOpened()) {
+            opened = event.getOpened();
+        } else if (event.getOfferAnswered().hasNumber()) {
+            Offer offer = event.getOfferAnswered().getOffer();
+            candidates.add(new Candidate(
+                    Identifiers.join(event.getCause().getSender(), offer.getName()),
+                    offer.getTerms(),
+                    offer.getProduct(),
+                    offer.getZone()));
+        } else if (event.hasEffectReported()) {
+            acknowledged.set(
+                    event.getEffectReported().getNumber() - 1,
+                    event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
+                            && timeMillis < opened.getTerms().getWindow().getEndMillis());
+        } else if (event.hasWarningSent()) {
+            warning = event.getWarningSent();
+        }
+    }
+
+    /** Call it after the last event. {@code getPledge} takes a pledge's number. */
+    void explainAssurance(RoundExplanation.Builder explanation, IntFunction<PledgeExplanation.Builder> getPledge) {
+        Rules rules = Rules.decode(opened.getRulesVersion());
+        if (!rules.has(Feature.WARNINGS) || explanation.getOutcome().getStatus() != ROUND_STATUS_FINALIZED) {
+            return;
+        }
+        Selection selection = Solver.compile(opened.getTerms(), rules, candidates)
+                .restoreSelection(
+                        candidates.size(), index -> getPledge.apply(index + 1).getCommittedKw());
+        explanation
+                .setAssuredKw(selection.getTotalKw(selection.solve(acknowledged)))
+                .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());
+        for (int number : warning.getUnacknowledgedNumbersList()) {
+            addWarning(getPledge.apply(number), WarningReason.WARNING_REASON_UNACKNOWLEDGED, "it was not acknowledged");
+        }
+        for (int number : warning.getAtRiskNumbersList()) {
+            addWarning(
+                    getPledge.apply(number),
+                    WarningReason.WARNING_REASON_CONDITION_AT_RISK,
+                    "its condition was at risk");
+        }
+    }
+
+    private static void addWarning(PledgeExplanation.Builder pledge, WarningReason reason, String description) {
+        pledge.setWarning(reason).setReason(pledge.getReason() + "; the home warned that " + description);
+    }
+}
