@@ -12,14 +12,17 @@ import static dev.troth.checker.Check.NO_LEAKED_HOLD;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.checker.Check.RULES_VERSION;
 import static dev.troth.checker.Check.SETTLEMENT;
+import static dev.troth.checker.Check.WARNINGS;
 
 import dev.troth.proto.Disposition;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Vote;
+import dev.troth.proto.Warning;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -61,6 +64,7 @@ final class AgreementChecker {
             checkHomePledge(round, pledge);
         }
         checkNoticesArrived(round);
+        checkWarnings(round);
         checkOwnLosses(round);
         checkOwnDeclines(round);
         if (!isDue(round)) {
@@ -159,6 +163,29 @@ final class AgreementChecker {
             Participation participation = federation.findParticipation(organizationId, round.id);
             if (participation != null && !participation.remainingAmountsKw.equals(settlement.remainingAmountsKw)) {
                 violations.add(NOTICES, "%s has not received every notice of %s", organizationId, round.id);
+            }
+        }
+    }
+
+    private void checkWarnings(RoundModel round) {
+        WarningModel warnings = round.warnings;
+        if (warnings == null) {
+            return;
+        }
+        warnings.checkIsCurrent(settledByMillis);
+        Set<String> receiverIds = warnings.findReceiverIds();
+        for (String organizationId : round.audience) {
+            Participation participation = federation.findParticipation(organizationId, round.id);
+            if (participation == null) {
+                continue;
+            }
+            List<Warning> expected = warnings.sentWarnings.stream()
+                    .filter(_ -> receiverIds.contains(organizationId))
+                    .limit(warnings.warningMillis > settledByMillis ? participation.warnings.size() : Long.MAX_VALUE)
+                    .map(warning -> warnings.restrictWarning(warning, organizationId))
+                    .toList();
+            if (!participation.warnings.equals(expected)) {
+                violations.add(WARNINGS, "%s has not logged exactly the warnings of %s", organizationId, round.id);
             }
         }
     }

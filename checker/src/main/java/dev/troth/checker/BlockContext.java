@@ -31,6 +31,9 @@ final class BlockContext {
 
     private record Request(String roundId, GrantRequest body) {}
 
+    final long leaderTerm;
+    final boolean behindStall;
+
     private final BlockHeader header;
     private final List<Batch> receivedBatches = new ArrayList<>();
     private final List<Batch> sentBatches = new ArrayList<>();
@@ -44,7 +47,10 @@ final class BlockContext {
     BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts)
             throws InvalidProtocolBufferException {
         this.header = header;
-        List<Slice> slices = Block.parseFrom(block.getBlock()).getSlicesList();
+        Block inputs = Block.parseFrom(block.getBlock());
+        leaderTerm = inputs.getLeaderTerm();
+        behindStall = inputs.getBehindStall();
+        List<Slice> slices = inputs.getSlicesList();
         for (int index = 0; index < slices.size(); index++) {
             if (!block.getRejectedSliceIndexesList().contains(index)) {
                 addSlice(slices.get(index), receivedCounts);

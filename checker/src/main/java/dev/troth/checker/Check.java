@@ -51,6 +51,9 @@ public enum Check {
     DECLINES,
     /** Each notice states exactly what remains and what is lost, and reaches every participant and its feed. */
     NOTICES,
+    /** Each effect that is not acknowledged in time causes an exact warning, which reaches every owner and its feed. */
+    WARNINGS,
+
     /** The hashes of a round's terms, events and outcome are the true ones. */
     CERTIFIED_TERMS,
     /** A round has one rules version, which each block that executes it includes. */

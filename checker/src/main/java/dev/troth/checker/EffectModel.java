@@ -32,7 +32,6 @@ import java.util.stream.LongStream;
  * optional only if the block that calls for it also holds an event that makes it unnecessary.
  */
 final class EffectModel {
-    long effectCount;
 
     /** The pledges for which the feed must hold a notice. */
     final Set<LocalPledge> notified = new HashSet<>();
@@ -48,12 +47,12 @@ final class EffectModel {
         this.violations = violations;
     }
 
-    void applyResolved(LocalPledge pledge) {
+    void applyResolved(LocalPledge pledge, long height) {
         Participation round = participations.get(pledge.roundId);
         if (round != null && pledge.isCommitted()) {
             round.committed.add(pledge);
             if (pledge.isCancelled()) {
-                requireNotice(pledge, NOTICE_REASON_DECLINED);
+                requireNotice(pledge, NOTICE_REASON_DECLINED, height);
             }
         }
     }
@@ -66,7 +65,7 @@ final class EffectModel {
         pledge.effectIssued = true;
         pledge.checkedEffectHeight = block.getVersion().includesVersion3() ? block.getHeight() : 0;
         pledge.effectLate = effect.getLate();
-        effectCount++;
+        pledge.effectHeight = block.getHeight();
         boolean late = block.getTimeMillis() > pledge.window.getStartMillis();
         if (!pledge.isCommitted() || effect.getKw() != pledge.committedKw || effect.getLate() != late) {
             violations.add(
@@ -118,7 +117,9 @@ final class EffectModel {
             pledge.cancelledAtMillis = block.getTimeMillis();
             if (version2 && pledge.isCommitted()) {
                 requireNotice(
-                        pledge, response == EFFECT_RESPONSE_EXPIRED ? NOTICE_REASON_EXPIRED : NOTICE_REASON_DECLINED);
+                        pledge,
+                        response == EFFECT_RESPONSE_EXPIRED ? NOTICE_REASON_EXPIRED : NOTICE_REASON_DECLINED,
+                        block.getHeight());
             }
         }
     }
@@ -131,7 +132,7 @@ final class EffectModel {
         if (block.getVersion().includesVersion3() && !pledge.isCancelled()) {
             pledge.ownLossHeight = pledge.effectIssued ? block.getHeight() : 0;
             pledge.withheldAtMillis = block.getTimeMillis();
-            requireNotice(pledge, NOTICE_REASON_CONDITION_LOST);
+            requireNotice(pledge, NOTICE_REASON_CONDITION_LOST, block.getHeight());
         }
     }
 
@@ -182,14 +183,14 @@ final class EffectModel {
     /** Each of {@code supersedingHeights} is that of an event that makes the notice unnecessary, or 0. */
     private void addNotice(LocalPledge pledge, NoticeReason reason, long height, long... supersedingHeights) {
         if (LongStream.of(supersedingHeights).allMatch(other -> other == 0)) {
-            requireNotice(pledge, reason);
+            requireNotice(pledge, reason, height);
         } else if (LongStream.of(supersedingHeights).allMatch(other -> other == 0 || other == height)) {
-            pledge.addNotice(reason, /* required= */ false);
+            pledge.addNotice(reason, LocalPledge.OPTIONAL_HEIGHT);
         }
     }
 
-    private void requireNotice(LocalPledge pledge, NoticeReason reason) {
-        pledge.addNotice(reason, /* required= */ true);
+    private void requireNotice(LocalPledge pledge, NoticeReason reason, long height) {
+        pledge.addNotice(reason, height);
         notified.add(pledge);
     }
 

@@ -150,7 +150,7 @@ final class EscrowModel {
             case WITHDRAW_ANSWERED ->
                 endChange(name, pledge, event.getWithdrawAnswered().hasRefusal());
             case LOCK_CHANGED -> applyLockChanged(name, pledge, event.getLockChanged(), block);
-            case RESOLVED -> applyResolved(name, pledge, event.getResolved());
+            case RESOLVED -> applyResolved(name, pledge, event.getResolved(), block.getHeight());
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
             case CONDITION_LOST -> effects.applyConditionLost(pledge, block);
             case EFFECT_RESPONDED -> {
@@ -309,7 +309,7 @@ final class EscrowModel {
         }
     }
 
-    private void applyResolved(String name, LocalPledge pledge, PledgeResolved resolved) {
+    private void applyResolved(String name, LocalPledge pledge, PledgeResolved resolved, long height) {
         if (pledge.isResolved()) {
             violations.add(EXACTLY_ONCE, "pledge %s was resolved twice", getId(name));
             return;
@@ -354,7 +354,7 @@ final class EscrowModel {
         } else if (!pledge.isCancelled()) {
             claim(name, pledge, pledge.committedKw);
         }
-        effects.applyResolved(pledge);
+        effects.applyResolved(pledge, height);
     }
 
     /** A decline before the outcome turns a hold or a lock into a commitment, which nothing releases. */

@@ -3,23 +3,34 @@ package dev.troth.checker;
 import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
 import static dev.troth.checker.Check.NOTICES;
+import static dev.troth.checker.Check.WARNINGS;
 
 import dev.troth.checker.history.Observation;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Warning;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.json.Json;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Compares what a client read from an organization's effect feed with that organization's log. Thread-safe. */
 final class FeedChecker {
+    private static final int MAX_LISTED_ORGANIZATION_COUNT = 8;
+
     private final FederationModel federation;
     private final Violations violations;
 
@@ -41,28 +52,41 @@ final class FeedChecker {
     void check(Observation.EffectFeedRead feed) {
         Set<String> effectIds = new HashSet<>();
         Map<LocalPledge, Set<NoticeReason>> notices = new HashMap<>();
+        Map<LocalPledge, List<WarningReason>> warnings = new HashMap<>();
         for (ListEffectsResponse page : feed.pages()) {
             page.getEffectsList().forEach(effect -> checkEffect(effect, effectIds, notices));
             page.getNoticesList().forEach(notice -> checkNotice(feed.organizationId(), notice, notices));
         }
-        if (!feed.complete()) {
+        feed.pages().stream()
+                .flatMap(page -> page.getWarningsList().stream())
+                .forEach(warning -> checkWarning(feed.organizationId(), warning, warnings));
+        OrganizationModel organization = federation.organizations().get(feed.organizationId());
+        if (feed.completeHeight() == 0 || organization == null) {
             return;
         }
         completeFeeds.put(feed.organizationId(), notices);
-        OrganizationModel organization = federation.organizations().get(feed.organizationId());
-        long loggedCount = organization == null ? 0 : organization.effects.effectCount;
-        if (effectIds.size() != loggedCount) {
+        Collection<LocalPledge> pledges = organization.escrow.pledgesByName.values();
+        if (feed.includesWarnings()) {
+            pledges.forEach(pledge -> checkWarningOrder(feed, pledge, warnings.getOrDefault(pledge, List.of())));
+        }
+        Predicate<@Nullable LocalPledge> isDue =
+                pledge -> pledge != null && pledge.effectIssued && pledge.effectHeight <= feed.completeHeight();
+        long loggedCount = pledges.stream().filter(isDue).count();
+        long deliveredCount = effectIds.stream()
+                .filter(id -> isDue.test(federation.findLocalPledge(id)))
+                .count();
+        if (deliveredCount != loggedCount) {
             violations.add(
                     EFFECTS_MATCH_OUTCOME,
                     "the feed of %s has %d effects, but its log has %d",
                     feed.organizationId(),
-                    effectIds.size(),
+                    deliveredCount,
                     loggedCount);
         }
-        for (LocalPledge pledge : organization == null ? Set.<LocalPledge>of() : organization.effects.notified) {
+        for (LocalPledge pledge : organization.effects.notified) {
             Set<NoticeReason> delivered = notices.getOrDefault(pledge, Set.of());
-            pledge.notices.forEach((reason, required) -> {
-                if (required && !delivered.contains(reason)) {
+            pledge.notices.forEach((reason, requiredHeight) -> {
+                if (requiredHeight <= feed.completeHeight() && !delivered.contains(reason)) {
                     violations.add(
                             NOTICES,
                             "the feed of %s lacks %s for number %d of %s",
@@ -91,6 +115,76 @@ final class FeedChecker {
         }
     }
 
+    /** Adds the warning's reason to {@code reasons} if it is a change. */
+    private void checkWarning(
+            String organizationId, EffectWarning warning, Map<LocalPledge, List<WarningReason>> reasons) {
+        LocalPledge local = federation.findLocalPledge(warning.getEffectId());
+        Participation round = federation.findParticipation(organizationId, warning.getRoundId());
+        if (local == null
+                || round == null
+                || local.warningChanges.stream().noneMatch(change -> change.reason() == warning.getReason())
+                || warning.getTargetKw() != round.terms.getTargetKw()
+                || !local.isCommittedAs(
+                        warning.getRoundId(), warning.getResource(), warning.getKw(), warning.getWindow())
+                || (warning.hasAssuredKw()
+                        ? round.warnings.stream().noneMatch(received -> repeatsWarning(warning, received, round))
+                        : warning.getUnconfirmedOrganizationsCount() > 0)) {
+            violations.add(WARNINGS, "the feed's warning %s differs from the log", Json.print(warning));
+            return;
+        }
+        List<WarningReason> earlier = reasons.computeIfAbsent(local, _ -> new ArrayList<>(1));
+        if (earlier.isEmpty() || earlier.getLast() != warning.getReason()) {
+            earlier.add(warning.getReason());
+        }
+    }
+
+    /** A later Notice lowers {@code assured_kw} to what remains. */
+    private static boolean repeatsWarning(EffectWarning entry, Warning received, Participation round) {
+        return entry.getUnconfirmedOrganizationsList()
+                        .equals(received.getUnconfirmedOrganizationsList().stream()
+                                .limit(MAX_LISTED_ORGANIZATION_COUNT)
+                                .toList())
+                && (entry.getAssuredKw() == received.getAssuredKw()
+                        || (entry.getAssuredKw() < received.getAssuredKw()
+                                && round.remainingAmountsKw.contains(entry.getAssuredKw())));
+    }
+
+    private void checkWarningOrder(Observation.EffectFeedRead feed, LocalPledge pledge, List<WarningReason> delivered) {
+        long dueCount = pledge.warningChanges.stream()
+                .filter(change -> change.height() <= feed.completeHeight())
+                .count();
+        List<WarningReason> expected = pledge.warningChanges.stream()
+                .limit(Math.max(dueCount, delivered.size()))
+                .map(LocalPledge.WarningChange::reason)
+                .toList();
+        if (!delivered.equals(expected)) {
+            violations.add(
+                    WARNINGS,
+                    "the feed of %s has the warnings %s for number %d of %s, expected %s",
+                    feed.organizationId(),
+                    delivered,
+                    pledge.number,
+                    pledge.roundId,
+                    expected);
+        }
+    }
+
+    /** Returns the most that can remain of the round once {@code noticed} has its notice for {@code reason}. */
+    private long computeRemainingKw(Participation participation, LocalPledge noticed, NoticeReason reason) {
+        RoundModel round = federation.findRound(participation.roundId);
+        if (round == null) {
+            return 0;
+        }
+        long height = noticed.notices.getOrDefault(reason, LocalPledge.OPTIONAL_HEIGHT);
+        Set<Integer> endedNumbers = participation.committed.stream()
+                .filter(pledge -> pledge.equals(noticed)
+                        || (height != LocalPledge.OPTIONAL_HEIGHT && pledge.hasEndedBy(height - 1)))
+                .map(pledge -> pledge.number)
+                .collect(Collectors.toSet());
+        RoundSolver solver = round.getSolver();
+        return solver.sumCalledKw(solver.solveCalled(pledge -> !endedNumbers.contains(pledge.number)));
+    }
+
     private void checkNotice(String organizationId, EffectNotice notice, Map<LocalPledge, Set<NoticeReason>> notices) {
         LocalPledge local = federation.findLocalPledge(notice.getEffectId());
         Participation round = federation.findParticipation(organizationId, notice.getRoundId());
@@ -104,17 +198,23 @@ final class FeedChecker {
                     EXACTLY_ONCE, "the feed delivered %s for %s twice", notice.getReason(), notice.getEffectId());
         }
         boolean heard = round.remainingAmountsKw.contains(notice.getRemainingKw());
-        boolean remainderAgrees = switch (notice.getReason()) {
-            // An owner that finds the loss itself states an upper bound, which the home's Notice must not exceed.
-            case NOTICE_REASON_CONDITION_LOST ->
-                heard
-                        || (local.withheldAtMillis != 0
-                                && notice.getRemainingKw() <= round.outcome.getCommittedKw()
-                                && (local.lostHeight == 0
-                                        || notice.getRemainingKw() >= round.remainingAmountsKw.getLast()));
-            case NOTICE_REASON_TARGET_LOST -> heard && notice.getRemainingKw() < notice.getTargetKw();
-            default -> heard || notice.getRemainingKw() == round.outcome.getCommittedKw();
-        };
+        boolean statesLowerBound =
+                round.version.includesVersion4() && notice.getReason() != NoticeReason.NOTICE_REASON_TARGET_LOST;
+        boolean remainderAgrees = statesLowerBound
+                ? (heard && local.lostHeight != 0 && notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST)
+                        || notice.getRemainingKw() <= computeRemainingKw(round, local, notice.getReason())
+                : switch (notice.getReason()) {
+                    // An owner that finds the loss itself states an upper bound, which the home's Notice must not
+                    // exceed.
+                    case NOTICE_REASON_CONDITION_LOST ->
+                        heard
+                                || (local.withheldAtMillis != 0
+                                        && notice.getRemainingKw() <= round.outcome.getCommittedKw()
+                                        && (local.lostHeight == 0
+                                                || notice.getRemainingKw() >= round.remainingAmountsKw.getLast()));
+                    case NOTICE_REASON_TARGET_LOST -> heard && notice.getRemainingKw() < notice.getTargetKw();
+                    default -> heard || notice.getRemainingKw() == round.outcome.getCommittedKw();
+                };
         if (!remainderAgrees
                 || notice.getIssued() != local.effectIssued
                 || notice.getTargetKw() != round.terms.getTargetKw()

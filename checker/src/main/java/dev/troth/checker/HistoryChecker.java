@@ -2,28 +2,27 @@ package dev.troth.checker;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.history.History;
 import dev.troth.checker.history.ReplicaLog;
-import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.RoundStatus;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs every {@link Check} over a client history and the federation's logs.
  *
  * <p>The logs must be a consistent cut: whatever a client or another organization received is in its sender's log.
- * Reading them after the load has stopped is enough.
+ * Logs that grow while they are read need {@link #withLaterBlocks}.
  */
 public final class HistoryChecker {
     /** Re-executes one organization's blocks, from genesis. */
@@ -32,7 +31,13 @@ public final class HistoryChecker {
         boolean reproduces(ArchivedBlock block);
     }
 
+    /** Continues the logs of a federation that still runs. */
+    public interface BlockSource {
+        Iterator<ArchivedBlock> readBlocks(String organizationId, long firstHeight);
+    }
+
     private final Federation federation;
+    private BlockSource laterBlocks = (_, _) -> Collections.emptyIterator();
     private @Nullable Supplier<Replay> replayFactory;
     private long settledByMillis = Long.MIN_VALUE;
     private Set<String> faultyIds = Set.of();
@@ -47,6 +52,12 @@ public final class HistoryChecker {
     /** Also re-executes each log from genesis, which proves that its events are the certified ones. */
     public HistoryChecker withReplay(Supplier<Replay> factory) {
         replayFactory = factory;
+        return this;
+    }
+
+    /** Makes the logs a consistent cut with blocks of {@code source}, which get every check too. */
+    public HistoryChecker withLaterBlocks(BlockSource source) {
+        laterBlocks = source;
         return this;
     }
 
@@ -87,20 +98,13 @@ public final class HistoryChecker {
         Violations violations = new Violations();
         Map<String, List<ReplicaLog>> logsByOrganization =
                 logs.stream().collect(groupingBy(ReplicaLog::organizationId));
-        Map<String, OrganizationModel> organizations = new ConcurrentHashMap<>();
-        LongAdder blockCount = new LongAdder();
-        federation.getOrganizationsList().parallelStream()
+        List<LogReader> readers = federation.getOrganizationsList().parallelStream()
                 .filter(organization -> !faultyIds.contains(organization.getId()))
-                .forEach(organization -> {
-                    List<ReplicaLog> replicaLogs = logsByOrganization.get(organization.getId());
-                    if (replicaLogs == null) {
-                        throw new IllegalArgumentException(
-                                "logs has no entry for organization " + organization.getId());
-                    }
-                    OrganizationModel model = new OrganizationModel(organization.getId(), faultyIds, violations);
-                    blockCount.add(readLogs(organization, replicaLogs, model, violations));
-                    organizations.put(organization.getId(), model);
-                });
+                .map(organization -> readLogs(organization, logsByOrganization.get(organization.getId()), violations))
+                .toList();
+        completeCut(readers, violations);
+        Map<String, OrganizationModel> organizations =
+                readers.stream().collect(Collectors.toMap(reader -> reader.model.id, reader -> reader.model));
 
         FederationModel model = new FederationModel(organizations);
         new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
@@ -113,7 +117,7 @@ public final class HistoryChecker {
         return new CheckReport(
                 violations.getCounts(),
                 violations.getExamples(),
-                blockCount.sum(),
+                countBlocks(readers),
                 organizations.values().stream()
                         .mapToLong(organization -> organization.escrow.pledgesByName.size())
                         .sum(),
@@ -122,30 +126,49 @@ public final class HistoryChecker {
                 receipts.getCheckedCount());
     }
 
-    /** Returns the number of blocks read. It stops at the first block that does not verify. */
-    private long readLogs(
-            Organization organization, List<ReplicaLog> logs, OrganizationModel model, Violations violations) {
-        ChainChecker chain =
-                new ChainChecker(federation.getId(), organization.getId(), organization.getKeySet(), violations);
-        Replay logReplay = replayFactory == null ? null : replayFactory.get();
-        long height = 1;
-        try {
-            for (ArchivedBlock block : logs.getFirst().blocks()) {
-                model.apply(certified ? chain.append(block) : Certificates.parseHeader(block.getCertificate()), block);
-                if (logReplay != null && !logReplay.reproduces(block)) {
-                    violations.add(Check.VERIFIABLE_LOG, "the replay of %s differs at block %d", model.id, height);
-                    logReplay = null;
-                }
-                height++;
-            }
-            for (ReplicaLog log : logs.subList(1, logs.size())) {
-                chain.compareReplica(log);
-            }
-        } catch (VerificationException | InvalidProtocolBufferException exception) {
-            violations.add(
-                    Check.VERIFIABLE_LOG, "block %d of %s: %s", height, organization.getId(), exception.getMessage());
+    private LogReader readLogs(Organization organization, @Nullable List<ReplicaLog> logs, Violations violations) {
+        if (logs == null) {
+            throw new IllegalArgumentException("logs has no entry for organization " + organization.getId());
         }
-        return height - 1;
+        LogReader reader = new LogReader(
+                new OrganizationModel(organization.getId(), faultyIds, violations),
+                new ChainChecker(federation.getId(), organization.getId(), organization.getKeySet(), violations),
+                certified,
+                replayFactory == null ? null : replayFactory.get(),
+                violations);
+        reader.readBlocks(logs.getFirst().blocks().iterator(), () -> true);
+        logs.subList(1, logs.size()).forEach(reader::compareReplica);
+        return reader;
+    }
+
+    /**
+     * Extends each log just until it has every message that another log has received from it. Each added block precedes
+     * a block that was already read, so this ends however fast the logs grow.
+     */
+    private void completeCut(List<LogReader> readers, Violations violations) {
+        Predicate<LogReader> isBehind =
+                sender -> readers.stream().anyMatch(receiver -> receiver.model.isAheadOf(sender.model));
+        for (long previousCount = -1; previousCount != countBlocks(readers); ) {
+            previousCount = countBlocks(readers);
+            for (LogReader reader : readers) {
+                if (isBehind.test(reader)) {
+                    reader.readBlocks(
+                            laterBlocks.readBlocks(reader.model.id, reader.getHeight() + 1),
+                            () -> isBehind.test(reader));
+                }
+            }
+        }
+        readers.stream()
+                .filter(isBehind)
+                .forEach(reader -> violations.add(
+                        Check.DURABILITY,
+                        "the log of %s ends at height %d, without messages that a peer has received",
+                        reader.model.id,
+                        reader.getHeight()));
+    }
+
+    private static long countBlocks(List<LogReader> readers) {
+        return readers.stream().mapToLong(LogReader::getHeight).sum();
     }
 
     private static long countRounds(FederationModel model, RoundStatus status) {

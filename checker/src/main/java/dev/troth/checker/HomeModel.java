@@ -16,16 +16,29 @@ final class HomeModel {
 
     long timeMillis;
 
-    /** Block time without the outages that its gaps show. It advances at least as fast as the home's running clock. */
+    /** Block time without the home's outages, leader changes and clock jumps. */
     long runningMillis;
+
+    private long leaderTerm;
+
+    /** Of the last block that was not behind a stall. */
+    private long gapStartMillis;
 
     HomeModel(String organizationId, Violations violations) {
         probes = new ProbeModel(organizationId, violations);
     }
 
     void beginBlock(BlockContext block) throws InvalidProtocolBufferException {
-        long gapMillis = block.getTimeMillis() - timeMillis;
-        runningMillis += gapMillis > MAX_CONTINUOUS_GAP_MILLIS ? COUNTED_GAP_MILLIS : gapMillis;
+        runningMillis += block.getTimeMillis() - timeMillis;
+        if (!block.behindStall) {
+            long gapMillis = block.getTimeMillis() - gapStartMillis;
+            if (gapMillis > (block.leaderTerm == leaderTerm ? MAX_CONTINUOUS_GAP_MILLIS : COUNTED_GAP_MILLIS)) {
+                runningMillis -= gapMillis - COUNTED_GAP_MILLIS;
+                probes.skipOutage(gapMillis - COUNTED_GAP_MILLIS);
+            }
+            gapStartMillis = block.getTimeMillis();
+        }
+        leaderTerm = block.leaderTerm;
         timeMillis = block.getTimeMillis();
         block.listSenderIds().forEach(senderId -> lastHeardMillis.put(senderId, timeMillis));
         if (block.getVersion().includesVersion4()) {

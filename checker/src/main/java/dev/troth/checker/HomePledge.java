@@ -38,6 +38,9 @@ final class HomePledge {
     boolean deferred;
     boolean activated;
     boolean activationApplied;
+
+    /** An acknowledgement reached the home before the window's end. */
+    boolean acknowledged;
     /** The home of a version 2 round knows that the pledge is declined or has expired. */
     boolean cancelled;
     /** As {@link #cancelled}, in a round of any version. */

@@ -6,13 +6,21 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.WarningReason;
 import dev.troth.proto.Window;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A pledge as the log of its resource's organization shows it. */
 final class LocalPledge {
+    /** The height of a notice that the feed need not hold. */
+    static final long OPTIONAL_HEIGHT = Long.MAX_VALUE;
+
+    record WarningChange(WarningReason reason, long height) {}
+
     final String roundId;
     final ResourceModel resource;
     final Window window;
@@ -47,6 +55,7 @@ final class LocalPledge {
     long committedKw;
     boolean deferred;
     boolean effectIssued;
+    long effectHeight;
     boolean effectLate;
     EffectResponse effectResponse = EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
     long cancelledAtMillis;
@@ -68,8 +77,10 @@ final class LocalPledge {
     /** Of the block that issued the effect, if that has at least version 3, or 0. */
     long checkedEffectHeight;
 
-    /** The notices that the feed may hold, each with whether it must. */
-    Map<NoticeReason, Boolean> notices = Map.of();
+    /** The notices that the feed may hold, each with the height from which it must. */
+    Map<NoticeReason, Long> notices = Map.of();
+
+    List<WarningChange> warningChanges = List.of();
 
     LocalPledge(String roundId, ResourceModel resource, Window window, PledgeTerms terms, long recordedAtMillis) {
         this.roundId = roundId;
@@ -95,9 +106,19 @@ final class LocalPledge {
         locked = newLocked;
     }
 
-    void addNotice(NoticeReason reason, boolean required) {
+    void addNotice(NoticeReason reason, long requiredHeight) {
         notices = new HashMap<>(notices);
-        notices.merge(reason, required, Boolean::logicalOr);
+        notices.merge(reason, requiredHeight, Math::min);
+    }
+
+    void setWarningReason(WarningReason reason, long height) {
+        if (reason
+                != (warningChanges.isEmpty()
+                        ? WarningReason.WARNING_REASON_CLEARED
+                        : warningChanges.getLast().reason())) {
+            warningChanges = new ArrayList<>(warningChanges);
+            warningChanges.add(new WarningChange(reason, height));
+        }
     }
 
     boolean isCommitted() {

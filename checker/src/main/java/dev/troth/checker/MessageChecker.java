@@ -6,6 +6,7 @@ import static dev.troth.checker.Check.EXPIRY;
 import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.SETTLEMENT;
+import static dev.troth.checker.Check.WARNINGS;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ import dev.troth.proto.Event;
 import dev.troth.proto.Notice;
 import dev.troth.proto.ProbeAnswer;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Warning;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.HashMap;
@@ -94,6 +96,12 @@ final class MessageChecker {
                 expect(memberId, round.id, StreamMessage.newBuilder().setNotice(own));
             }
         }
+        if (event.getRound().hasWarningSent() && round.warnings != null) {
+            for (String memberId : round.warnings.findReceiverIds()) {
+                Warning own = round.warnings.restrictWarning(event.getRound().getWarningSent(), memberId);
+                expect(memberId, round.id, StreamMessage.newBuilder().setWarning(own));
+            }
+        }
         List<String> confirmingIds = event.getRound().hasAskedEarly() && Terms.confirmsFirmPledges(round.terms)
                 ? event.getRound().getAskedEarly().getOrganizationIdsList()
                 : event.getRound().getConfirmationRequested().getOrganizationIdsList();
@@ -105,7 +113,7 @@ final class MessageChecker {
 
     private void expectReply(Message message) {
         StreamMessage body = message.body();
-        if (body.hasProbe() && block.getVersion().includesVersion4() && !organization.isFaulty(message.peerId())) {
+        if (body.hasProbe() && block.getVersion().includesVersion4()) {
             ProbeAnswer.Builder reply = ProbeAnswer.newBuilder()
                     .setRequestTimeMillis(body.getProbe().getTimeMillis());
             expect(message.peerId(), StreamMessage.newBuilder().setProbeAnswer(reply));
@@ -150,7 +158,7 @@ final class MessageChecker {
     private void checkSent(String roundId, Message message) {
         StreamMessage body = message.body();
         switch (body.getKindCase()) {
-            case CONFIRM, CONFIRMED, PROBE_ANSWER, ACTIVATED, NOTICE -> takeExpected(message.peerId(), body);
+            case CONFIRM, CONFIRMED, PROBE_ANSWER, ACTIVATED, NOTICE, WARNING -> takeExpected(message.peerId(), body);
             case VOTES -> {
                 NavigableSet<Long> unanswered = prepareMillisByRound.get(roundId);
                 if (unanswered != null) {
@@ -216,6 +224,7 @@ final class MessageChecker {
     private void report(String problem, Expected message) {
         Check check = switch (message.body().getKindCase()) {
             case NOTICE -> NOTICES;
+            case WARNING -> WARNINGS;
             case ACTIVATED -> SETTLEMENT;
             default -> FRESH_CONFIRMATION;
         };

@@ -6,6 +6,11 @@ import static dev.troth.checker.Check.DURABILITY;
 import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.checker.Check.RULES_VERSION;
+import static dev.troth.checker.Check.WARNINGS;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_FULL;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
@@ -21,6 +26,7 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
+import java.util.List;
 
 /** Compares what clients were told with the logs. Thread-safe. */
 final class ObservationChecker {
@@ -164,6 +170,21 @@ final class ObservationChecker {
                 && (settlement == null || !settlement.remainingAmountsKw.contains(round.getRemainingKw()))) {
             violations.add(
                     NOTICES, "%s reported a remaining_kw that no notice of %s has", organizationId, round.getId());
+        }
+        WarningModel warnings = logged == null ? null : logged.warnings;
+        List<String> unconfirmedIds = round.getUnconfirmedOrganizationsList();
+        if (warnings == null
+                ? round.hasAssuredKw() || !unconfirmedIds.isEmpty()
+                : round.getAssuredKw() > warnings.sumAcknowledgedKw()
+                        || (!unconfirmedIds.isEmpty()
+                                && warnings.sentWarnings.stream()
+                                        .noneMatch(sent ->
+                                                unconfirmedIds.equals(sent.getUnconfirmedOrganizationsList())))) {
+            violations.add(
+                    WARNINGS,
+                    "%s reported an assured_kw or unconfirmed organizations that the log of %s lacks",
+                    organizationId,
+                    round.getId());
         }
         if (round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
                 || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {

@@ -4,6 +4,7 @@ import static dev.troth.checker.Check.CORRECT_ANSWERS;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.checker.Check.RULES_VERSION;
+import static dev.troth.checker.Check.WARNINGS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.event.BlockEvents;
@@ -14,6 +15,7 @@ import dev.troth.proto.InvalidMessage;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.RoundEvent;
+import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -83,8 +85,9 @@ final class OrganizationModel {
         }
     }
 
-    boolean isFaulty(String organizationId) {
-        return faultyIds.contains(organizationId);
+    /** Returns whether this log has received a message that the log of {@code sender} has not sent yet. */
+    boolean isAheadOf(OrganizationModel sender) {
+        return receivedCountsBySender.getOrDefault(sender.id, 0L) > sender.sentCountsByReceiver.getOrDefault(id, 0L);
     }
 
     private void checkEventSequence(Event event) {
@@ -181,6 +184,23 @@ final class OrganizationModel {
             participation.outcome = event.getOutcomeApplied();
         } else if (event.hasClosingObserved()) {
             participation.closed = true;
+        } else if (event.hasWarningReceived()) {
+            participation.warnings.add(event.getWarningReceived());
+            participation.updateWarningReasons(block.getHeight());
+        } else if (event.hasHomeReachabilityChanged()) {
+            participation.homeUnreachable = !event.getHomeReachabilityChanged().getReachable();
+            if (participation.homeUnreachable
+                    != home.probes
+                            .getEvidence(Identifiers.getOrganizationId(roundId))
+                            .getOverdue()) {
+                violations.add(
+                        WARNINGS,
+                        "%s logged reachable=%b for the home of %s, which its probes contradict",
+                        id,
+                        !participation.homeUnreachable,
+                        roundId);
+            }
+            participation.updateWarningReasons(block.getHeight());
         }
     }
 

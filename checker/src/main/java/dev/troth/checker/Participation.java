@@ -4,8 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Warning;
+import dev.troth.proto.WarningReason;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one organization's log shows of a round in whose audience it is. */
@@ -23,6 +27,9 @@ final class Participation {
     /** The {@code remaining_kw} of each Notice, in order. */
     final List<Long> remainingAmountsKw = new ArrayList<>(0);
 
+    final List<Warning> warnings = new ArrayList<>(0);
+    boolean homeUnreachable;
+
     /** The home has shown that the deadline has passed. */
     boolean closed;
 
@@ -34,6 +41,29 @@ final class Participation {
         this.terms = terms;
         this.version = version;
         this.termsHash = version.includesVersion2() ? RoundHashes.hashTerms(roundId, terms) : ByteString.EMPTY;
+    }
+
+    /** Records each reason that the feed must give for a live effect from {@code height} on. */
+    void updateWarningReasons(long height) {
+        Warning warning = warnings.isEmpty() ? Warning.getDefaultInstance() : warnings.getLast();
+        Map<Integer, WarningReason> ownReasons = new HashMap<>();
+        warning.getAtRiskNumbersList()
+                .forEach(number -> ownReasons.put(number, WarningReason.WARNING_REASON_CONDITION_AT_RISK));
+        warning.getUnacknowledgedNumbersList()
+                .forEach(number -> ownReasons.put(number, WarningReason.WARNING_REASON_UNACKNOWLEDGED));
+        WarningReason sharedReason =
+                warning.getUnconfirmedOrganizationsCount() > 0 && warning.getAssuredKw() < terms.getTargetKw()
+                        ? WarningReason.WARNING_REASON_TARGET_AT_RISK
+                        : WarningReason.WARNING_REASON_CLEARED;
+        for (LocalPledge pledge : committed) {
+            if (!pledge.isCancelled() && pledge.invalidatedHeight == 0) {
+                pledge.setWarningReason(
+                        homeUnreachable
+                                ? WarningReason.WARNING_REASON_HOME_UNREACHABLE
+                                : ownReasons.getOrDefault(pledge.number, sharedReason),
+                        height);
+            }
+        }
     }
 
     boolean missesTarget() {

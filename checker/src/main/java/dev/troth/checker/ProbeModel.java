@@ -25,6 +25,11 @@ final class ProbeModel {
         long roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long previousRoundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long roundTripEndMillis;
+        long resumedMillis;
+
+        long getWaitStartMillis() {
+            return Math.max(unansweredMillis.first(), resumedMillis);
+        }
     }
 
     private final String organizationId;
@@ -44,6 +49,15 @@ final class ProbeModel {
     /** Returns the evidence that an event states by omitting {@code peerId}. */
     static PeerFreshness createEmptyEvidence(String peerId) {
         return PeerFreshness.newBuilder().setOrganizationId(peerId).build();
+    }
+
+    /** An outage of this organization makes no peer overdue. Call it before the first block after the outage begins. */
+    void skipOutage(long outageMillis) {
+        peers.forEach((peerId, peer) -> {
+            if (!peer.unansweredMillis.isEmpty() && !getEvidence(peerId).getOverdue()) {
+                peer.resumedMillis = peer.getWaitStartMillis() + outageMillis;
+            }
+        });
     }
 
     void beginBlock(BlockContext block) throws InvalidProtocolBufferException {
@@ -88,7 +102,8 @@ final class ProbeModel {
             return createEmptyEvidence(peerId);
         }
         long roundTripMillis = Math.min(peer.roundTripMillis, peer.previousRoundTripMillis);
-        boolean overdue = peer.unansweredMillis.lower(timeMillis - roundTripMillis - TOLERANCE_MILLIS) != null;
+        boolean overdue = !peer.unansweredMillis.isEmpty()
+                && timeMillis - peer.getWaitStartMillis() > roundTripMillis + TOLERANCE_MILLIS;
         return !overdue && peer.lastAnswer.getRequestTimeMillis() == 0
                 ? createEmptyEvidence(peerId)
                 : peer.lastAnswer

@@ -27,7 +27,8 @@ final class RoundHashChain {
     }
 
     void apply(RoundEvent event, long timeMillis) {
-        boolean statesHash = event.hasDecided() || event.hasSettled() || event.hasNoticeSent();
+        boolean statesHash =
+                event.hasDecided() || event.hasSettled() || event.hasNoticeSent() || event.hasWarningSent();
         if (!event.getPreviousHash().equals(statesHash ? ByteString.copyFrom(logHash) : ByteString.EMPTY)) {
             violations.add(CERTIFIED_TERMS, "%s of round %s has a wrong previous_hash", event.getKindCase(), roundId);
         }

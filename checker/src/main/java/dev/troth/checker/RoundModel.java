@@ -74,8 +74,9 @@ final class RoundModel {
     /** Only in versions 2 and 3. */
     final @Nullable ConfirmationModel confirmations;
 
-    /** From version 4. */
+    // The next two fields are null before version 4.
     final @Nullable ClosingModel closing;
+    final @Nullable WarningModel warnings;
 
     // The next two fields are null in version 1.
     final @Nullable SettlementModel settlement;
@@ -108,6 +109,7 @@ final class RoundModel {
         this.earlyRequests = new EarlyRequestModel(this, violations);
         boolean version2 = version.includesVersion2();
         this.closing = version.includesVersion4() ? new ClosingModel(this, home, violations) : null;
+        this.warnings = version.includesVersion4() ? new WarningModel(this, violations) : null;
         this.confirmations = version2 && closing == null ? new ConfirmationModel(this, violations) : null;
         this.settlement = version2 ? new SettlementModel(this, violations) : null;
         this.hashes = version2 ? new RoundHashChain(id, terms, violations) : null;
@@ -175,8 +177,9 @@ final class RoundModel {
         if (confirmations != null) {
             confirmations.apply(event, sender, timeMillis);
         }
-        if (closing != null) {
+        if (closing != null && warnings != null) {
             closing.apply(event, sender);
+            warnings.apply(event, timeMillis);
         }
         if (settlement != null && hashes != null) {
             settlement.apply(event, sender, timeMillis);
@@ -196,7 +199,11 @@ final class RoundModel {
         solver = null;
     }
 
-    RoundSolver getSolver() {
+    long sumOfferBytes() {
+        return offers.stream().mapToLong(ByteString::size).sum();
+    }
+
+    synchronized RoundSolver getSolver() {
         if (solver == null || solver.offers.size() != offers.size()) {
             solver = new RoundSolver(
                     this,

@@ -57,8 +57,13 @@ public sealed interface Observation {
     /**
      * Consecutive pages of the effect feed.
      *
-     * @param complete the client read the unfiltered feed from its start to its end, after the last effect or notice
+     * @param completeHeight the pages hold the unfiltered feed from its start through at least this block, or 0
+     * @param includesWarnings the client asked for warnings
      */
-    record EffectFeedRead(String organizationId, List<ListEffectsResponse> pages, boolean complete)
-            implements Observation {}
+    record EffectFeedRead(
+            String organizationId, List<ListEffectsResponse> pages, long completeHeight, boolean includesWarnings)
+            implements Observation {
+        /** The {@code completeHeight} of a feed that was read after its last entry. */
+        public static final long FINAL_HEIGHT = Long.MAX_VALUE - 1;
+    }
 }

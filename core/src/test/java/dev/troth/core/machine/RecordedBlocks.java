@@ -54,10 +54,13 @@ final class RecordedBlocks {
                     .setBatch(Batches.setMessages(MessageBatch.newBuilder(), batch.messages()));
         }
         blocks.add(block.build());
-        if (!output.effects().isEmpty() || !output.notices().isEmpty()) {
+        if (!output.effects().isEmpty()
+                || !output.notices().isEmpty()
+                || !output.warnings().isEmpty()) {
             feedPages.add(ListEffectsResponse.newBuilder()
                     .addAllEffects(
                             output.effects().stream().map(IssuedEffect::toProto).toList())
+                    .addAllWarnings(output.warnings())
                     .addAllNotices(output.notices())
                     .build());
         }
@@ -80,6 +83,7 @@ final class RecordedBlocks {
     }
 
     Observation getFeed() {
-        return new Observation.EffectFeedRead(organizationId, feedPages, /* complete= */ true);
+        return new Observation.EffectFeedRead(
+                organizationId, feedPages, Observation.EffectFeedRead.FINAL_HEIGHT, /* includesWarnings= */ true);
     }
 }

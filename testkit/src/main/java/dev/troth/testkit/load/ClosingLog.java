@@ -42,8 +42,8 @@ final class ClosingLog {
 
     private void addMessage(BlockHeader header, String receiver, StreamMessage message) {
         String home = switch (message.getKindCase()) {
-            case PREPARE, CONFIRM, ACTIVATE -> header.getOrganizationId();
-            case VOTES, CONFIRMED, APPLIED -> receiver;
+            case PREPARE, CONFIRM, GRANT_REQUESTS, ACTIVATE -> header.getOrganizationId();
+            case VOTES, CONFIRMED, GRANT_REPORTS, APPLIED -> receiver;
             default -> null;
         };
         List<SentMessage> messages =

@@ -18,9 +18,10 @@ final class RemoteLog implements Iterator<ArchivedBlock> {
     private final Consumer<ArchivedBlock> onBlock;
     private Iterator<ArchivedBlock> page = Collections.emptyIterator();
     private CompletableFuture<ListBlocksResponse> nextPage;
-    private long nextPageHeight = 1;
+    private long nextPageHeight;
 
-    RemoteLog(TrothClient client, Consumer<ArchivedBlock> onBlock) {
+    RemoteLog(TrothClient client, long firstHeight, Consumer<ArchivedBlock> onBlock) {
+        this.nextPageHeight = firstHeight;
         this.onBlock = onBlock;
         this.client = client;
         this.nextPage = fetchPage();

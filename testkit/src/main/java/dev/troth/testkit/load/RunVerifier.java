@@ -19,7 +19,10 @@ import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -64,12 +67,16 @@ final class RunVerifier {
         // Each replica's last block is read before the full logs, so that it cannot be ahead of them.
         List<ReplicaLog> lastBlocks = readLastBlocks();
         List<ReplicaLog> logs = new ArrayList<>();
+        Map<String, TrothClient> clientsById = new HashMap<>();
         for (int index = 0; index < clients.getOrganizationCount(); index++) {
             TrothClient client = clients.getClient(index, 0);
-            logs.add(new ReplicaLog(clients.getOrganizationId(index), "any", () -> new RemoteLog(client, onBlock)));
+            clientsById.put(clients.getOrganizationId(index), client);
+            logs.add(new ReplicaLog(clients.getOrganizationId(index), "any", () -> new RemoteLog(client, 1, onBlock)));
         }
         logs.addAll(lastBlocks);
-        return checker.check(history, logs);
+        return checker.withLaterBlocks(
+                        (id, height) -> new RemoteLog(Objects.requireNonNull(clientsById.get(id)), height, onBlock))
+                .check(history, logs);
     }
 
     /** Returns the replicas whose last block {@link #checkHistory} could not read, each with the cause. */
@@ -151,6 +158,9 @@ final class RunVerifier {
 
     /** Reads consecutive pages from different replicas, because a cursor must be valid at all of them. */
     private void readEffects(int organizationIndex) {
+        // Other traffic can add entries after the last page, so the feed is complete only through this block.
+        long height = TrothClient.await(clients.getClient(organizationIndex, 0).getStatus())
+                .getCertifiedHeight();
         List<ListEffectsResponse> pages = new ArrayList<>();
         int effectCount = 0;
         String cursor = "";
@@ -166,7 +176,11 @@ final class RunVerifier {
             complete = page.getEffectsCount() + page.getNoticesCount() == 0;
             cursor = page.getNextCursor();
         }
-        history.record(new Observation.EffectFeedRead(clients.getOrganizationId(organizationIndex), pages, complete));
+        history.record(new Observation.EffectFeedRead(
+                clients.getOrganizationId(organizationIndex),
+                pages,
+                complete ? height : 0,
+                /* includesWarnings= */ false));
     }
 
     private List<ReplicaLog> readLastBlocks() {

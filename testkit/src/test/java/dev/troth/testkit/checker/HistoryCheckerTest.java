@@ -117,7 +117,8 @@ class HistoryCheckerTest extends CheckerScenario {
         run.history.record(new Observation.EffectFeedRead(
                 "west",
                 List.of(ListEffectsResponse.newBuilder().addEffects(effect).build()),
-                true));
+                Observation.EffectFeedRead.FINAL_HEIGHT,
+                /* includesWarnings= */ false));
         assertViolation(Check.EFFECTS_MATCH_OUTCOME, "has 1 effects, but its log has 3");
     }
 

@@ -103,6 +103,7 @@ final class InProcessFederation {
                                 .map(IssuedEffect::toProto)
                                 .toList())
                         .addAllNotices(output.notices())
+                        .addAllWarnings(output.warnings())
                         .build())
                 .toList();
     }

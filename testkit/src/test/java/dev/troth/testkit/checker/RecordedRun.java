@@ -124,7 +124,8 @@ final class RecordedRun {
                                 .toList())
                         .build())
                 .toList();
-        history.record(new Observation.EffectFeedRead(organizationId, pages, /* complete= */ true));
+        history.record(new Observation.EffectFeedRead(
+                organizationId, pages, Observation.EffectFeedRead.FINAL_HEIGHT, /* includesWarnings= */ true));
     }
 
     /** Edits each matching message in the sender's log. Its receiver's log keeps the original. */

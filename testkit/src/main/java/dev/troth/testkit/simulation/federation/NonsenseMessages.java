@@ -13,6 +13,10 @@ import dev.troth.proto.Dispositions;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.GrantReport;
+import dev.troth.proto.GrantReports;
+import dev.troth.proto.GrantRequest;
+import dev.troth.proto.GrantRequests;
 import dev.troth.proto.Notice;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Outcome;
@@ -20,6 +24,7 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Prepare;
+import dev.troth.proto.ProbeAnswer;
 import dev.troth.proto.Recall;
 import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.RoundStatus;
@@ -27,6 +32,7 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
+import dev.troth.proto.Warning;
 import dev.troth.proto.Withdraw;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
@@ -41,7 +47,7 @@ final class NonsenseMessages {
                 : roundIds.get(Math.max(0, roundIds.size() - choices.drawInt(1, 6)));
         int number = choices.drawElement(List.of(1, 1, 2, 0, -1, Integer.MAX_VALUE));
         StreamMessage.Builder message = StreamMessage.newBuilder().setRoundName(Identifiers.getName(roundId));
-        switch (choices.drawInt(0, 18)) {
+        switch (choices.drawInt(0, 22)) {
             case 0 -> message.setVotes(Votes.newBuilder().addReady(number));
             case 1 ->
                 message.setVotes(
@@ -81,6 +87,21 @@ final class NonsenseMessages {
                 message.setEffectReport(EffectReport.newBuilder()
                         .setNumber(number)
                         .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED));
+            case 19 ->
+                message.setGrantReports(GrantReports.newBuilder()
+                        .addReports(GrantReport.newBuilder()
+                                .setResource("org-1:resource-0")
+                                .setSequence(number)
+                                .setGrantedKw(1_000)));
+            case 20 ->
+                message.setGrantRequests(GrantRequests.newBuilder()
+                        .addRequests(GrantRequest.newBuilder()
+                                .setResource("org-1:resource-0")
+                                .setSequence(number)
+                                .setTimeoutMillis(1)));
+            case 21 ->
+                message.clearRoundName().setProbeAnswer(ProbeAnswer.newBuilder().setRequestTimeMillis(number));
+            case 22 -> message.setWarning(Warning.newBuilder().addUnacknowledgedNumbers(number));
             default -> {
                 return choices.drawBytes(choices.drawInt(0, 32));
             }

@@ -198,6 +198,7 @@ final class OrganizationClient {
     void readEffects(boolean responds, Runnable onEnd) {
         var request = ListEffectsRequest.newBuilder()
                 .setAfter(effectCursor)
+                .setIncludeWarnings(true)
                 .setLimit(choices.drawInt(1, 8))
                 .build();
         organization.callUntilAccepted(service -> service.listEffects(AGENT, request), page -> {
@@ -207,7 +208,7 @@ final class OrganizationClient {
                 feedPages.add(page);
                 choices.drawSubset(page.getEffectsList(), responds ? 0.3 : 0).forEach(this::respondToEffect);
             }
-            if (page.getEffectsCount() + page.getNoticesCount() == 0) {
+            if (page.getEffectsCount() + page.getNoticesCount() + page.getWarningsCount() == 0) {
                 onEnd.run();
             } else {
                 readEffects(responds, onEnd);
@@ -215,9 +216,10 @@ final class OrganizationClient {
         });
     }
 
-    /** Call it after {@link #readEffects} has passed the last effect. */
-    void recordCompleteFeed() {
-        history.record(new Observation.EffectFeedRead(getOrganizationId(), List.copyOf(feedPages), true));
+    /** Call it after {@link #readEffects} has passed the block at {@code completeHeight}. */
+    void recordCompleteFeed(long completeHeight) {
+        history.record(new Observation.EffectFeedRead(
+                getOrganizationId(), List.copyOf(feedPages), completeHeight, /* includesWarnings= */ true));
     }
 
     /** Declines whether or not the pledge has an effect yet. */

@@ -13,9 +13,11 @@ import dev.troth.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ public final class Scenario {
     private static final int DEADLOCK_PROBE_SEED_INTERVAL = 8;
     private static final int DELIVERY_PROBE_SEED_INTERVAL = 11;
     private static final int PRUNING_PROBE_SEED_INTERVAL = 23;
-    private static final int UPGRADE_SEED_INTERVAL = 3;
+    private static final int RULES_SEED_INTERVAL = 6;
 
     private final RunContext context;
     private final Choices choices;
@@ -91,10 +93,12 @@ public final class Scenario {
     }
 
     private static Rules selectInitialRules(long seed) {
-        if (seed % UPGRADE_SEED_INTERVAL == 0) {
-            return Rules.VERSION_1;
-        }
-        return seed % (2 * UPGRADE_SEED_INTERVAL) == 2 ? Rules.VERSION_2 : Rules.NEWEST;
+        return switch (Math.floorMod(seed, RULES_SEED_INTERVAL)) {
+            case 0 -> Rules.VERSION_1;
+            case 2 -> Rules.VERSION_2;
+            case 3 -> Rules.VERSION_3;
+            default -> Rules.NEWEST;
+        };
     }
 
     private void startFederation() {
@@ -201,15 +205,19 @@ public final class Scenario {
                 return replica + " has not answered a request";
             }
         }
-        return monitor.getIdleMillis() < IDLE_MILLIS ? "the federation still produces blocks" : null;
+        return monitor.getIdleMillis() < IDLE_MILLIS ? "the federation still logs events" : null;
     }
 
     private void checkHistory() {
-        long settledByMillis = context.getSimulation().getWallMillis();
+        long settledByMillis = context.getSimulation().getWallMillis() - IDLE_MILLIS;
+        Map<OrganizationClient, Integer> heights = workload.getClients().stream()
+                .collect(Collectors.toMap(
+                        client -> client,
+                        client -> monitor.getHeaders(client.getOrganizationId()).size()));
         List<OrganizationClient> unread = new ArrayList<>(workload.getClients());
         workload.getClients().forEach(client -> client.readEffects(false, () -> unread.remove(client)));
         context.runUntilClear(() -> unread.isEmpty() ? null : "an effect feed is not readable", LIVENESS_TIMEOUT);
-        workload.getClients().forEach(OrganizationClient::recordCompleteFeed);
+        workload.getClients().forEach(client -> client.recordCompleteFeed(Objects.requireNonNull(heights.get(client))));
 
         var logs = new FinalLogs(context, federation, monitor);
         context.runUntilClear(logs::readMissingBlocks, LIVENESS_TIMEOUT);

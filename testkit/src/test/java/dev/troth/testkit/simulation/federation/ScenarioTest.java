@@ -35,6 +35,9 @@ class ScenarioTest {
             "event.round.ASKED_EARLY",
             "event.round.CONFIRMED",
             "event.round.ACTIVATION_APPLIED",
+            "event.round.WARNING_SENT",
+            "event.participation.HOME_REACHABILITY_CHANGED",
+            "event.GRANT_RECALLED",
             "event.LOCK_STATE_RECALLED");
 
     /** Any change of the code changes every trace, so further seeds run until the rare paths have been reached. */

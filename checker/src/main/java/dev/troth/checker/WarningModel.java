@@ -1,0 +1,154 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.WARNINGS;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.Warning;
+import dev.troth.protocol.json.Json;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Follows the acknowledgements of a version 4 round at its home, and checks its warnings. */
+final class WarningModel {
+    private static final long MAX_TIMEOUT_MILLIS = 15_000;
+    private static final long STARTED_WINDOW_TIMEOUT_MILLIS = 1_000;
+    private static final long MIN_UPDATE_DELAY_MILLIS = 100;
+    private static final long OFFER_BYTES_PER_DELAY_MILLISECOND = 1_000;
+
+    final List<Warning> sentWarnings = new ArrayList<>(0);
+
+    /** The block time of the last warning. */
+    long warningMillis;
+
+    private final RoundModel round;
+    private final Violations violations;
+    private long changeMillis;
+
+    WarningModel(RoundModel round, Violations violations) {
+        this.round = round;
+        this.violations = violations;
+    }
+
+    void apply(RoundEvent event, long timeMillis) {
+        HomePledge reported = round.findPledge(event.getEffectReported().getNumber());
+        if (reported != null && event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED) {
+            reported.acknowledged |= timeMillis < round.terms.getWindow().getEndMillis();
+        }
+        switch (event.getKindCase()) {
+            case WARNING_SENT -> applyWarning(event.getWarningSent(), timeMillis);
+            case APPLIED, ACTIVATED, ACTIVATION_APPLIED, EFFECT_REPORTED, NOTICE_SENT -> changeMillis = timeMillis;
+            default -> {}
+        }
+    }
+
+    /** Checks that the last warning, or the absence of one, is accurate if an update was due by {@code timeMillis}. */
+    void checkIsCurrent(long timeMillis) {
+        // The home's delay grows with the size of the round. This is an upper bound.
+        long delayMillis = MIN_UPDATE_DELAY_MILLIS + round.sumOfferBytes() / OFFER_BYTES_PER_DELAY_MILLISECOND;
+        if (Math.max(getTimeoutMillis(), changeMillis + delayMillis) > timeMillis) {
+            return;
+        }
+        Warning expected = computeWarning();
+        if (!isKnown(expected)) {
+            violations.add(WARNINGS, "round %s did not send the warning %s", round.id, Json.print(expected));
+        }
+        round.releaseSolver();
+    }
+
+    /** Returns the home and each owner of a committed pledge. */
+    Set<String> findReceiverIds() {
+        return Stream.concat(
+                        Stream.of(round.homeId),
+                        round.pledges.stream().filter(HomePledge::isCommitted).map(pledge -> pledge.organizationId))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns {@code warning} with only the pledges of {@code receiverId}. */
+    Warning restrictWarning(Warning warning, String receiverId) {
+        Predicate<Integer> isOwn = number -> {
+            HomePledge pledge = round.findPledge(number);
+            return pledge != null && pledge.organizationId.equals(receiverId);
+        };
+        return warning.toBuilder()
+                .clearUnacknowledgedNumbers()
+                .addAllUnacknowledgedNumbers(warning.getUnacknowledgedNumbersList().stream()
+                        .filter(isOwn)
+                        .toList())
+                .clearAtRiskNumbers()
+                .addAllAtRiskNumbers(
+                        warning.getAtRiskNumbersList().stream().filter(isOwn).toList())
+                .build();
+    }
+
+    /** Returns an upper bound on the round's {@code assured_kw} at any time so far. */
+    long sumAcknowledgedKw() {
+        return round.pledges.stream()
+                .filter(pledge -> pledge.acknowledged && pledge.countedKw > 0)
+                .mapToLong(pledge -> pledge.committedKw)
+                .sum();
+    }
+
+    private void applyWarning(Warning warning, long timeMillis) {
+        Warning expected = computeWarning();
+        if (!warning.equals(expected)) {
+            violations.add(
+                    WARNINGS,
+                    "round %s sent the warning %s, expected %s",
+                    round.id,
+                    Json.print(warning),
+                    Json.print(expected));
+        }
+        if (timeMillis < getTimeoutMillis() || isKnown(warning)) {
+            violations.add(
+                    WARNINGS, "round %s warned at %d, before its timeout or without a change", round.id, timeMillis);
+        }
+        sentWarnings.add(warning);
+        warningMillis = timeMillis;
+    }
+
+    private boolean isKnown(Warning warning) {
+        return sentWarnings.isEmpty()
+                ? warning.getUnconfirmedOrganizationsCount() == 0
+                : warning.equals(sentWarnings.getLast());
+    }
+
+    private long getTimeoutMillis() {
+        if (round.outcome == null || round.outcome.getStatus() != ROUND_STATUS_FINALIZED) {
+            return Long.MAX_VALUE;
+        }
+        long leadMillis = round.terms.getWindow().getStartMillis() - round.outcome.getDecidedAtMillis();
+        return round.outcome.getDecidedAtMillis()
+                + (leadMillis > 0 ? Math.min(MAX_TIMEOUT_MILLIS, leadMillis / 2) : STARTED_WINDOW_TIMEOUT_MILLIS);
+    }
+
+    private Warning computeWarning() {
+        RoundSolver solver = round.getSolver();
+        BitSet assured = solver.solveCalled(pledge -> pledge.acknowledged && !pledge.cancelled);
+        BitSet unassured = solver.solveCalled(pledge -> !pledge.cancelled);
+        unassured.andNot(assured);
+        Warning.Builder warning = Warning.newBuilder().setAssuredKw(solver.sumCalledKw(assured));
+        Set<String> silentIds = new TreeSet<>();
+        Set<String> waitingIds = new TreeSet<>();
+        unassured.stream().mapToObj(round.pledges::get).forEach(pledge -> {
+            if (pledge.acknowledged) {
+                warning.addAtRiskNumbers(pledge.number);
+            } else if (pledge.deferred && !pledge.activated) {
+                warning.addAtRiskNumbers(pledge.number);
+                (round.appliedBy.contains(pledge.organizationId) ? waitingIds : silentIds).add(pledge.organizationId);
+            } else {
+                warning.addUnacknowledgedNumbers(pledge.number);
+                silentIds.add(pledge.organizationId);
+            }
+        });
+        return warning.addAllUnconfirmedOrganizations(silentIds.isEmpty() ? waitingIds : silentIds)
+                .build();
+    }
+}
