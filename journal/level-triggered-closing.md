@@ -30,6 +30,7 @@ It had been checked with a model that had no caps, outages of the home or short 
 | The cutoff is halfway from the deadline | A home that returns after it would finalize without asking for any grant | Halfway from the attempt's start |
 | With `confirm_firm_pledges=false`, nobody is overdue | A round that needs a silent owner's grant would never park, and block its rivals for the whole outage | An owner that owes a grant is probed |
 | No decision defers an effect in the last 1.5 s | That rule is the cause of the short window's expiry | It waits only for owners that are not overdue. The target never rests on a deferred effect, so its expiry splits nothing |
+| A timer backlog probes every peer in each block | The answers of peers without a pledge started more blocks, so a throttled backlog ran too fast | Only owners of pledges are probed |
 | `search_limited` is in the outcome's summary | Released clients compare the certified summary with the fields of the view, and would reject the receipt | It is in the home's decision event |
 
 Two mistakes of my own: a cutoff margin of at least 1 ms ended grace before the first request in a round of 1 ms, and left out the home's own shared pledge.

@@ -61,6 +61,10 @@ final class OfferBudget {
                 remainingBlockBytes, freeBytes - (freeBytes + getCounter(ownerId)[0]) / (SHARE_OF_FREE_BYTES + 1));
     }
 
+    boolean hasCharge(String ownerId) {
+        return getCounter(ownerId)[0] > 0;
+    }
+
     long getUsedBytes() {
         return usedBytes;
     }

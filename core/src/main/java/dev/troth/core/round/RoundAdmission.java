@@ -125,6 +125,11 @@ public final class RoundAdmission {
         return true;
     }
 
+    /** Returns whether {@code ownerId} has a pledge in a round that has not settled. */
+    boolean hasPledges(String ownerId) {
+        return offerBudget.hasCharge(ownerId);
+    }
+
     /** Counts an unsettled round that was loaded from the store. */
     void addStoredRound(RoundActor round) {
         budget.addRound(round.getTerms());

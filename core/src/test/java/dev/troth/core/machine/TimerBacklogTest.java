@@ -13,7 +13,6 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
-import dev.troth.proto.Event;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import java.util.Collections;
@@ -48,7 +47,7 @@ class TimerBacklogTest extends Scenario {
         federation.executeCommands(
                 "home",
                 OPERATOR,
-                IntStream.range(0, 6_000)
+                IntStream.range(0, 12_000)
                         .mapToObj(index ->
                                 createOpen("home:r" + index, createRoundTerms(1).addAudience("home")))
                         .toList());
@@ -66,7 +65,7 @@ class TimerBacklogTest extends Scenario {
                 .getAnyOfBuilder()
                 .addAllConditions(Collections.nCopies(1_000, requirePledge("west:" + "n".repeat(60))));
         List<String> names =
-                IntStream.range(0, 12).mapToObj(index -> "large" + index).toList();
+                IntStream.range(0, 16).mapToObj(index -> "large" + index).toList();
         for (String name : names) {
             federation.openRound("home:" + name, createRoundTerms(1).setDeadlineMillis(DEADLINE - 2_000));
             federation.executeCommands(
@@ -90,28 +89,15 @@ class TimerBacklogTest extends Scenario {
     /** Gives the home one block for each {@link #BLOCK_MILLIS}, and one for each delivery. */
     private void assertSmallRoundPassesTheBacklog() {
         federation.runUntil(DEADLINE - 1);
-        // Each of their answers to probes would add a block.
-        List.of("west", "north").forEach(id -> federation.isolate(id, Long.MAX_VALUE));
         federation.delayTimers("home", Long.MAX_VALUE);
         for (int index = 0; index < 3; index++) {
             federation.runUntil(DEADLINE + index * BLOCK_MILLIS);
             federation.executeCommands("home", OPERATOR, List.of());
         }
 
-        List<Event> steps = federation.getOrganization("home").events.stream()
-                .filter(event ->
-                        event.getRound().hasDecided() || event.getRound().hasNoticeSent())
-                .toList();
-        long decisionHeight = steps.stream()
-                .filter(event -> event.getActorId().equals(ROUND))
-                .findFirst()
-                .orElseThrow()
-                .getHeight();
-        boolean hasBacklog = federation.getOrganization("home").getNextTimerMillis() == DEADLINE;
-        // In version 4 the answers to probes cause more blocks, which can finish the backlog.
-        assertThat(hasBacklog || (usesGrants() && steps.getLast().getHeight() > decisionHeight))
-                .as("the backlog outlasts the decision")
-                .isTrue();
+        assertThat(federation.getOrganization("home").getNextTimerMillis())
+                .as("the backlog's due time")
+                .isEqualTo(DEADLINE);
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(10);
         assertThat(hasRoundEvent(ROUND, RoundEvent::hasConfirmationRequested)).isFalse();
     }
