@@ -93,7 +93,7 @@ class ArchitectureTest {
                         "dev.troth.node.clock",
                         "dev.troth.node.group",
                         "dev.troth.node.peer",
-                        "dev.troth.node.replica",
+                        "dev.troth.node.replica..",
                         "dev.troth.node.replication")
                 .check(CLASSES);
     }

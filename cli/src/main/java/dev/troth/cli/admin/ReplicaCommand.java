@@ -17,7 +17,7 @@ import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.OrganizationDirectory;
 import dev.troth.node.deployment.ReplicaAddress;
 import dev.troth.node.deployment.ReplicaDirectory;
-import dev.troth.node.replica.StartIdFile;
+import dev.troth.node.replica.admin.StartIdFile;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;

@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import dev.troth.node.replica.request.LoadMeter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;

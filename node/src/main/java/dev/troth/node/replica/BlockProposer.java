@@ -11,6 +11,7 @@ import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replica.admin.RulesActivator;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;

@@ -1,6 +1,8 @@
 package dev.troth.node.replica;
 
 import com.google.protobuf.ByteString;
+import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.replica.archive.BlockTransferClient;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;

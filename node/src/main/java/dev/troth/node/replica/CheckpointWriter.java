@@ -5,6 +5,8 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
 import dev.troth.node.history.Projection;
+import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.runtime.Stages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -5,6 +5,8 @@ import dev.troth.core.block.ExecutedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.node.replica.BlockSource.CommittedBlock;
+import dev.troth.node.replica.certification.Certifier;
+import dev.troth.node.runtime.Stages;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.TransferResponse;

@@ -8,6 +8,8 @@ import dev.troth.ledger.key.KeySets;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
+import dev.troth.node.replica.health.Readiness;
+import dev.troth.node.replica.request.CommandRouter;
 import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;

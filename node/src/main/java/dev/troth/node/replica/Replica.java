@@ -21,10 +21,33 @@ import dev.troth.node.history.BlockListener;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replica.admin.DiskDeclarations;
+import dev.troth.node.replica.admin.FormerMemberFilter;
+import dev.troth.node.replica.admin.KeyHistoryExchange;
+import dev.troth.node.replica.admin.KeySetGuard;
+import dev.troth.node.replica.admin.RulesActivator;
+import dev.troth.node.replica.admin.TokenLookup;
+import dev.troth.node.replica.archive.ArchiveRepair;
+import dev.troth.node.replica.archive.ArchiveScrubber;
+import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.replica.archive.BlockTransferClient;
+import dev.troth.node.replica.archive.BlockTransferServer;
+import dev.troth.node.replica.archive.CertificateFetcher;
+import dev.troth.node.replica.archive.CertificateRecovery;
+import dev.troth.node.replica.archive.EpochEndBarrier;
+import dev.troth.node.replica.archive.SpareBlockCopier;
+import dev.troth.node.replica.certification.BlockSigner;
+import dev.troth.node.replica.certification.Certifier;
+import dev.troth.node.replica.health.ProgressMonitor;
+import dev.troth.node.replica.health.Readiness;
+import dev.troth.node.replica.request.CommandRouter;
+import dev.troth.node.replica.request.HeightWaiters;
+import dev.troth.node.replica.request.QueryScheduler;
 import dev.troth.node.replication.RaftReplicatedLog;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.Stages;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
@@ -124,7 +147,7 @@ public final class Replica implements ReplicaService {
                 history,
                 store,
                 config.signingKeys());
-        BlockSigner signer = new BlockSigner(config);
+        BlockSigner signer = new BlockSigner(replicaId, config.signingKeys());
         var barrier = new EpochEndBarrier(stages.publish(), history, this::publishBlock);
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), barrier::onCertified);
         certificates = new CertificateFetcher(certifier, transfers, history);
@@ -153,7 +176,16 @@ public final class Replica implements ReplicaService {
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         progress = new ProgressMonitor(environment, replicaId, stages, log, clock, history::getCertifiedHeight);
         readiness = new Readiness(
-                config, stages.publish(), log, clock, history, signer, repair, progress, peers::getMaxReportedHeight);
+                replicaId,
+                initialKeySet,
+                stages.publish(),
+                log,
+                clock,
+                history,
+                signer,
+                repair,
+                progress,
+                peers::getMaxReportedHeight);
         overdueEffects = new OverdueEffectDecliner(
                 environment::getMonotonicNanos, replicaId, stages.publish(), links, clock, readiness, router);
         pipeline = new ExecutionPipeline(
@@ -325,6 +357,7 @@ public final class Replica implements ReplicaService {
     public ReplicaStatus getStatus() {
         ReplicaStatus.Builder status = readiness
                 .describe()
+                .setOrganizationId(config.organizationId())
                 .addAllPeers(peers.getPeerStatuses())
                 .addAllMembers(peers.getMemberStatuses())
                 .setDamagedBlockCount(repair.getDamagedCount());

@@ -6,7 +6,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
-import dev.troth.node.replica.StartIdFile;
+import dev.troth.node.replica.admin.StartIdFile;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.proto.DeclareDiskIntactRequest;

@@ -1,0 +1,149 @@
+package dev.troth.node.replica.admin;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.view.CommandResult;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.node.replica.request.CommandRouter;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.store.RecordFile;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
+import dev.troth.proto.CommandBatch;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.OperatorAction;
+import dev.troth.proto.PendingDeclarations;
+import dev.troth.protocol.ApiErrors;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies an operator's declarations, and logs them for auditors. One can take effect long before there is a leader, so it is
+ * stored first, and submitted until a certified block records it.
+ */
+public final class DiskDeclarations {
+    public static final String DIRECTORY_NAME = "declarations";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskDeclarations.class);
+
+    private final String replicaId;
+    private final ByteString startId;
+    private final ReplicatedLog log;
+    private final CommandRouter router;
+    private final Executor executor;
+
+    // Guarded by this.
+    private final RecordFile<PendingDeclarations> file;
+    private final Set<CommandBatch> pendingBatches = new LinkedHashSet<>();
+
+    // Confined to the executor.
+    private final Map<CommandBatch, CompletableFuture<Void>> submissions = new HashMap<>();
+
+    public DiskDeclarations(
+            Disk disk,
+            RandomGenerator random,
+            String replicaId,
+            ReplicatedLog log,
+            CommandRouter router,
+            Executor executor) {
+        this.replicaId = replicaId;
+        this.log = log;
+        this.router = router;
+        this.executor = executor;
+        startId = StartIdFile.createId(disk, random);
+        file = new RecordFile<>(disk, "pending", PendingDeclarations.parser());
+        PendingDeclarations stored = file.getRecord();
+        if (stored != null) {
+            pendingBatches.addAll(stored.getBatchesList());
+        } else if (file.isCorrupt()) {
+            LOGGER.warn("The file {}/pending is corrupt, so the log may lack a disk declaration", DIRECTORY_NAME);
+        }
+    }
+
+    /** The future completes when a certified block records the declaration. */
+    public CompletableFuture<Void> applyDeclaration(Caller caller, DeclareDiskIntactRequest request) {
+        if (!request.getStartId().equals(startId)) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                    "start_id is not that of the running process of replica " + replicaId
+                            + "; run the command again on its host, as a user who can read its data directory");
+        }
+        OperatorAction action = OperatorAction.newBuilder()
+                .setReplicaId(replicaId)
+                .setAction(
+                        request.getBootstrap()
+                                ? "bootstrap"
+                                : "declare-disk-intact" + (request.getAcceptDataLoss() ? " --accept-data-loss" : ""))
+                .setReason(request.getReason())
+                .build();
+        CommandBatch batch = CommandBatch.newBuilder()
+                .setCaller(caller)
+                .addCommands(Command.newBuilder().setRecordOperatorAction(action))
+                .build();
+        CompletableFuture<Void> applied = request.getBootstrap()
+                ? log.authorizeFirstStart(() -> addBatch(batch))
+                : log.declareDiskIntact(request.getAcceptDataLoss(), () -> addBatch(batch));
+        return applied.thenComposeAsync(_ -> submitBatch(batch), executor);
+    }
+
+    /** Call it periodically on the executor, while the replica is caught up. */
+    public void submitPendingBatches() {
+        for (CommandBatch batch : listPendingBatches()) {
+            var _ = submitBatch(batch);
+        }
+    }
+
+    private CompletableFuture<Void> submitBatch(CommandBatch batch) {
+        return submissions.computeIfAbsent(batch, _ -> {
+            CompletableFuture<List<CommandResult>> result = new CompletableFuture<>();
+            router.submit(batch.getCaller(), batch.getCommandsList(), result);
+            CompletableFuture<Void> submission = new CompletableFuture<>();
+            // A plain task halts the replica on a disk error, which a future's stage would capture.
+            var _ = result.whenComplete(
+                    (_, failure) -> executor.execute(() -> completeSubmission(batch, submission, failure == null)));
+            return submission;
+        });
+    }
+
+    private void completeSubmission(CommandBatch batch, CompletableFuture<Void> submission, boolean certified) {
+        submissions.remove(batch);
+        if (certified) {
+            removeBatch(batch);
+            submission.complete(null);
+        } else {
+            submission.completeExceptionally(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "the declaration has taken effect at replica " + replicaId
+                            + ", which logs it once the organization has a leader"));
+        }
+    }
+
+    private synchronized List<CommandBatch> listPendingBatches() {
+        return List.copyOf(pendingBatches);
+    }
+
+    private synchronized void addBatch(CommandBatch batch) {
+        if (pendingBatches.add(batch)) {
+            saveBatches();
+        }
+    }
+
+    private synchronized void removeBatch(CommandBatch batch) {
+        if (pendingBatches.remove(batch)) {
+            saveBatches();
+        }
+    }
+
+    private void saveBatches() {
+        file.write(
+                PendingDeclarations.newBuilder().addAllBatches(pendingBatches).build());
+    }
+}

@@ -1,0 +1,205 @@
+package dev.troth.node.replica.archive;
+
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.ArchivedBlocks;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.CorruptBlockException;
+import dev.troth.ledger.archive.HeightRange;
+import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.TransferPurpose;
+import dev.troth.proto.TransferResponse;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores damaged archive blocks from the other replicas. Reads report damage, and {@link ArchiveScrubber} finds it in the blocks
+ * that nobody reads, before the other copies are lost too.
+ */
+public final class ArchiveRepair {
+    /** How much one task verifies, so that the archive executor's writes do not wait long. */
+    static final long VERIFICATION_STEP_BYTES = 1 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_REPAIR_BLOCK_COUNT = 256;
+
+    private final BlockArchive archive;
+    private final SerialExecutor executor;
+    private final BlockTransferClient transfers;
+    private volatile boolean hasQueuedSpares;
+
+    // Confined to the executor.
+    private long requestedHeight;
+    private int emptyResponseCount;
+    private int loggedDamagedCount;
+    private boolean verifying;
+
+    public ArchiveRepair(BlockArchive archive, SerialExecutor executor, BlockTransferClient transfers) {
+        this.archive = archive;
+        this.executor = executor;
+        this.transfers = transfers;
+    }
+
+    public void start() {
+        executor.repeat(RETRY_INTERVAL, this::continueRepair);
+    }
+
+    /** Returns how many blocks are known to be damaged. Thread-safe. */
+    public int getDamagedCount() {
+        return Math.clamp(archive.getDamagedCount(), 0, Integer.MAX_VALUE);
+    }
+
+    /** Returns the first block that awaits repair, or verification because of damage near it, or null. Thread-safe. */
+    public @Nullable Long findFirstDamagedHeight() {
+        return archive.findFirstUnrepairedHeight();
+    }
+
+    /** Returns the archived block, or null if it is damaged, in which case its repair starts. Thread-safe. */
+    @Nullable
+    ArchivedBlock readOrReport(long height) {
+        try {
+            return archive.read(height);
+        } catch (CorruptBlockException | UncheckedIOException exception) {
+            if (archive.reportDamage(height)) {
+                LOGGER.warn("Cannot read an archived block: height={} cause={}", height, exception.getMessage());
+                executor.execute(() -> {
+                    // The error may have been transient.
+                    archive.verifyBlocks(new HeightRange(height, height), VERIFICATION_STEP_BYTES);
+                    continueRepair();
+                });
+            }
+            return null;
+        }
+    }
+
+    /**
+     * Replaces the stored block at {@code height} unless it equals {@code executed}. No header covers some of its fields, so
+     * only its execution can verify a block that came from a backup. Call it on the executor.
+     */
+    void replaceIfDifferent(long height, ArchivedBlock executed) {
+        ArchivedBlock stored = readOrReport(height);
+        // Signature sets differ between replicas.
+        if (stored == null
+                || !stored.toBuilder()
+                        .setCertificate(executed.getCertificate())
+                        .build()
+                        .equals(executed)) {
+            archive.repair(height, executed);
+            LOGGER.warn("Replaced an archived block with the result of its execution: height={}", height);
+        }
+    }
+
+    /** Repairs the run of damaged blocks that starts at the requested height. Thread-safe. */
+    public void onResponse(TransferResponse response) {
+        executor.execute(() -> {
+            long firstHeight = response.getRequest().getFirstHeight();
+            repairRun(firstHeight, response.getBlocksList(), "another replica");
+            if (!archive.isDamaged(firstHeight)) {
+                continueRepair();
+            } else if (firstHeight == requestedHeight && !response.hasChunk()) {
+                emptyResponseCount++;
+            }
+        });
+    }
+
+    /** Reads copies of damaged blocks on the calling thread, unless its previous ones still wait to be written. */
+    void repairFromSpares(SpareBlocks spares, long maxBytes) {
+        if (hasQueuedSpares) {
+            return;
+        }
+        Map<Long, ArchivedBlock> copies = spares.readBlocks(archive::isDamaged, maxBytes);
+        hasQueuedSpares = true;
+        executor.execute(() -> {
+            for (long firstHeight : copies.keySet()) {
+                if (archive.isDamaged(firstHeight)) {
+                    repairRun(
+                            firstHeight,
+                            LongStream.iterate(firstHeight, copies::containsKey, height -> height + 1)
+                                    .mapToObj(height -> Objects.requireNonNull(copies.get(height)))
+                                    .toList(),
+                            "its spare copy");
+                }
+            }
+            hasQueuedSpares = false;
+        });
+    }
+
+    /** Stores {@code blocks} up to the first that is invalid or not needed. */
+    private void repairRun(long firstHeight, List<ArchivedBlock> blocks, String source) {
+        int count = 0;
+        while (count < blocks.size()
+                && archive.isDamaged(firstHeight + count)
+                && isValidCopy(firstHeight + count, blocks.get(count))) {
+            count++;
+        }
+        if (count > 0) {
+            archive.repairAll(firstHeight, blocks.subList(0, count));
+        }
+        for (int index = 0; index < count; index++) {
+            LOGGER.info("Repaired an archived block from {}: height={}", source, firstHeight + index);
+        }
+    }
+
+    private void continueRepair() {
+        if (!verifying) {
+            verifySuspectBlocks();
+        }
+        int damagedCount = getDamagedCount();
+        if (damagedCount > loggedDamagedCount) {
+            LOGGER.warn(
+                    "An archived block is damaged: height={} damaged_block_count={}",
+                    findFirstDamagedHeight(),
+                    damagedCount);
+        }
+        loggedDamagedCount = damagedCount;
+        requestRepair();
+    }
+
+    private void verifySuspectBlocks() {
+        verifying = archive.verifySuspectBlocks(VERIFICATION_STEP_BYTES);
+        if (verifying) {
+            executor.execute(this::verifySuspectBlocks);
+        }
+    }
+
+    /** Asks every replica for each damaged height in turn, so that one that no replica has does not block the others. */
+    private void requestRepair() {
+        boolean hasAskedAll = emptyResponseCount >= transfers.getReplicaCount();
+        HeightRange range = archive.findDamagedRange(hasAskedAll ? requestedHeight + 1 : requestedHeight);
+        if (range == null) {
+            range = archive.findDamagedRange(1);
+        }
+        if (range != null
+                && transfers.request(
+                        TransferPurpose.TRANSFER_PURPOSE_REPAIR,
+                        range.firstHeight(),
+                        Math.clamp(range.getCount(), 1, MAX_REPAIR_BLOCK_COUNT))) {
+            if (hasAskedAll || range.firstHeight() != requestedHeight) {
+                emptyResponseCount = 0;
+            }
+            requestedHeight = range.firstHeight();
+        }
+    }
+
+    private static boolean isValidCopy(long height, ArchivedBlock copy) {
+        try {
+            BlockHeader header = Certificates.getTrustedHeader(copy.getCertificate());
+            ArchivedBlocks.verifyContent(copy, header);
+            return header.getHeight() == height;
+        } catch (VerificationException exception) {
+            LOGGER.warn("Another replica sent an invalid block: height={} cause={}", height, exception.getMessage());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.troth.node.replica.archive;
+
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.HeightRange;
+import dev.troth.node.replication.LogVerifier;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.RecoverableCorruptionException;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchiveStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the whole archive from the device, so that {@link ArchiveRepair} learns of damage in blocks that nobody else reads.
+ * It makes a slow pass each day, and a fast one when an operator is about to give up another copy. Runs on the archive
+ * executor.
+ */
+public final class ArchiveScrubber {
+    private static final Duration FIRST_PASS_DELAY = Duration.ofMinutes(10);
+    private static final Duration DELAY_BETWEEN_PASSES = Duration.ofDays(1);
+    private static final Duration BACKGROUND_STEP_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REQUESTED_STEP_INTERVAL = Duration.ofMillis(1);
+
+    private final Environment environment;
+    private final BlockArchive archive;
+    private final SerialExecutor executor;
+    private final ArchiveRepair repair;
+    private final ReplicatedLog log;
+    private @Nullable Pass pass;
+
+    public ArchiveScrubber(
+            Environment environment,
+            BlockArchive archive,
+            SerialExecutor executor,
+            ArchiveRepair repair,
+            ReplicatedLog log) {
+        this.environment = environment;
+        this.archive = archive;
+        this.executor = executor;
+        this.repair = repair;
+        this.log = log;
+    }
+
+    public void start() {
+        executor.schedule(FIRST_PASS_DELAY, () -> {
+            if (pass == null) {
+                startPass();
+            }
+        });
+    }
+
+    /** Returns the progress of a pass that started at most {@code maxAge} ago, or else of a new one. Thread-safe. */
+    public CompletableFuture<ArchiveStatus> scrubArchive(Duration maxAge) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Pass current = pass == null || pass.getAge().compareTo(maxAge) > 0 ? startPass() : pass;
+                    current.stepInterval = REQUESTED_STEP_INTERVAL;
+                    return ArchiveStatus.newBuilder()
+                            .setDurableHeight(archive.getSyncedHeight())
+                            .setScrubbedHeight(current.scrubbedHeight)
+                            .setScrubComplete(current.complete)
+                            .setDamagedBlockCount(repair.getDamagedCount())
+                            .build();
+                },
+                executor);
+    }
+
+    private Pass startPass() {
+        Pass started = new Pass();
+        pass = started;
+        executor.execute(started::runStep);
+        return started;
+    }
+
+    /** One pass from height 1, and then over the Raft log, which is rewritten once if it is damaged. It stops when another replaces it. */
+    private final class Pass {
+        private final long startNanos = environment.getMonotonicNanos();
+        private Duration stepInterval = BACKGROUND_STEP_INTERVAL;
+        private long scrubbedHeight;
+        private @Nullable LogVerifier logVerifier;
+        private boolean logVerified;
+        private boolean hasRequestedRewrite;
+        private boolean isRewriting;
+        private boolean complete;
+
+        Duration getAge() {
+            return Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+        }
+
+        private void verifyLog() {
+            if (logVerifier == null) {
+                logVerifier = log.createVerifier();
+            }
+            try {
+                logVerified = logVerifier != null && logVerifier.verifyRecords(ArchiveRepair.VERIFICATION_STEP_BYTES);
+            } catch (RecoverableCorruptionException e) {
+                if (hasRequestedRewrite) {
+                    throw e;
+                }
+                hasRequestedRewrite = true;
+                isRewriting = true;
+                logVerifier = null;
+                log.rewriteLog(() -> executor.execute(() -> isRewriting = false));
+            }
+        }
+
+        void runStep() {
+            if (!equals(pass)) {
+                return;
+            }
+            if (complete) {
+                startPass();
+                return;
+            }
+            if (scrubbedHeight < archive.getHeight()) {
+                scrubbedHeight = archive.verifyBlocks(
+                        new HeightRange(scrubbedHeight + 1, archive.getHeight()),
+                        ArchiveRepair.VERIFICATION_STEP_BYTES);
+            }
+            if (scrubbedHeight >= archive.getHeight() && !isRewriting) {
+                verifyLog();
+            }
+            complete = logVerified && scrubbedHeight >= archive.getHeight();
+            executor.schedule(complete ? DELAY_BETWEEN_PASSES : stepInterval, this::runStep);
+        }
+    }
+}

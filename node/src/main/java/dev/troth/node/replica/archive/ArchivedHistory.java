@@ -1,0 +1,202 @@
+package dev.troth.node.replica.archive;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.node.history.BlockHistory;
+import dev.troth.node.history.CertifiedBlock;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes certified blocks to the archive and reads them back. The Raft
+ * log holds a block until the archive has synced it, so neither the write nor the sync delays the block's results.
+ */
+public final class ArchivedHistory implements BlockHistory {
+    private record QueuedBlock(long height, ArchivedBlock block, Runnable onWritten) {}
+
+    private static final Duration SYNC_INTERVAL = Duration.ofMillis(250);
+    private static final int RECENT_CERTIFICATE_COUNT = 2048;
+
+    private final BlockArchive archive;
+    private final SerialExecutor executor;
+    private final ArchiveRepair repair;
+    private final LongConsumer onDurable;
+    private final Map<Long, ArchivedBlock> unwrittenBlocks = new ConcurrentHashMap<>();
+    private final Map<Long, Certificate> recentCertificates = new ConcurrentHashMap<>();
+    private final Map<Long, Certificate> epochEndCertificates = new ConcurrentHashMap<>();
+    private volatile @Nullable ChainState chainState;
+
+    // The archive executor's state.
+    private final List<QueuedBlock> queuedBlocks = new ArrayList<>();
+    private long queuedBytes;
+    private long durableHeight = -1;
+
+    /** {@code onDurable} is told, on {@code executor}, the height up to which the archive survives power loss. */
+    public ArchivedHistory(
+            BlockArchive archive,
+            SerialExecutor executor,
+            ArchiveRepair repair,
+            @Nullable ChainState loadedState,
+            LongConsumer onDurable) {
+        this.archive = archive;
+        this.executor = executor;
+        this.repair = repair;
+        this.chainState = loadedState;
+        this.onDurable = onDurable;
+    }
+
+    public void start() {
+        // The archive may have lost blocks that the checkpoint covers.
+        archive.advanceTo(getCertifiedHeight());
+        executor.repeat(SYNC_INTERVAL, this::sync);
+    }
+
+    /**
+     * Called on the publish executor. {@code onWritten} runs on the archive executor, once there are enough blocks for a
+     * record or at the next sync.
+     */
+    public void append(CertifiedBlock block, Runnable onWritten) {
+        long height = block.height();
+        unwrittenBlocks.put(height, block.archived());
+        recentCertificates.put(height, block.certificate());
+        recentCertificates.remove(height - RECENT_CERTIFICATE_COUNT);
+        if (block.sealed().getHeader().hasNextKeySet()) {
+            epochEndCertificates.put(height, block.certificate());
+        }
+        chainState = block.sealed().getChainState();
+        QueuedBlock queued = new QueuedBlock(height, block.archived(), onWritten);
+        executor.execute(() -> {
+            queuedBlocks.add(queued);
+            queuedBytes += queued.block().getSerializedSize();
+            if (queuedBytes >= BlockArchive.FULL_RECORD_SIZE) {
+                writeQueuedBlocks();
+            }
+        });
+    }
+
+    /** Makes the block that {@link #append} will get next durable, then runs {@code onStored} on the archive executor. */
+    void storeBeforePublishing(long height, ArchivedBlock block, Runnable onStored) {
+        executor.execute(() -> {
+            queuedBlocks.add(new QueuedBlock(height, block, () -> {}));
+            sync();
+            onStored.run();
+        });
+    }
+
+    /** Makes every appended block durable. Call it on the archive executor. */
+    public void sync() {
+        writeQueuedBlocks();
+        long height = archive.getHeight();
+        if (height > durableHeight) {
+            archive.sync();
+            durableHeight = height;
+            onDurable.accept(height);
+        }
+    }
+
+    /** Loads the organization's own key history, which every receipt needs. Returns false while a part is damaged. */
+    public boolean loadKeyHistory() {
+        ChainState state = chainState;
+        return state == null
+                || state.getEpochEndHeights().stream().allMatch(height -> findEpochEndCertificate(height) != null);
+    }
+
+    public long getDurableHeight() {
+        return archive.getSyncedHeight();
+    }
+
+    boolean hasBlock(long height) {
+        return height >= 1 && (unwrittenBlocks.containsKey(height) || height <= archive.getHeight());
+    }
+
+    @Nullable
+    Certificate findRecentCertificate(long height) {
+        return recentCertificates.get(height);
+    }
+
+    @Override
+    public long getCertifiedHeight() {
+        ChainState state = chainState;
+        return state == null ? 0 : state.getHeight();
+    }
+
+    @Override
+    public @Nullable ChainState getChainState() {
+        return chainState;
+    }
+
+    @Override
+    public ArchivedBlock readBlock(long height) {
+        ArchivedBlock block = findBlock(height);
+        if (block == null) {
+            throw createUnavailableError(height);
+        }
+        return block;
+    }
+
+    @Override
+    public List<Certificate> getKeyHistory(String organizationId) {
+        ChainState state = chainState;
+        if (state == null) {
+            return List.of();
+        }
+        if (!organizationId.equals(state.getOrganizationId())) {
+            return state.getInboxState().getKeyHistory(organizationId);
+        }
+        // Signature sets differ between replicas, so the state holds only the heights of its own certificates.
+        return state.getEpochEndHeights().stream()
+                .map(height -> epochEndCertificates.computeIfAbsent(
+                        height, _ -> readBlock(height).getCertificate()))
+                .toList();
+    }
+
+    /** Returns null if the block is missing or damaged. */
+    public @Nullable ArchivedBlock findBlock(long height) {
+        ArchivedBlock unwritten = unwrittenBlocks.get(height);
+        if (unwritten != null || !hasBlock(height)) {
+            return unwritten;
+        }
+        return repair.readOrReport(height);
+    }
+
+    private void writeQueuedBlocks() {
+        // After a restart, the blocks between the checkpoint and the end of the archive are already there.
+        queuedBlocks.stream()
+                .filter(queued -> queued.height() <= archive.getHeight())
+                .forEach(queued -> repair.replaceIfDifferent(queued.height(), queued.block()));
+        archive.appendAll(queuedBlocks.stream()
+                .filter(queued -> queued.height() > archive.getHeight())
+                .map(QueuedBlock::block)
+                .toList());
+        List<QueuedBlock> written = List.copyOf(queuedBlocks);
+        queuedBlocks.clear();
+        queuedBytes = 0;
+        for (QueuedBlock queued : written) {
+            unwrittenBlocks.remove(queued.height());
+            queued.onWritten().run();
+        }
+    }
+
+    private @Nullable Certificate findEpochEndCertificate(long height) {
+        return epochEndCertificates.computeIfAbsent(height, _ -> {
+            ArchivedBlock block = findBlock(height);
+            return block == null ? null : block.getCertificate();
+        });
+    }
+
+    private static RuntimeException createUnavailableError(long height) {
+        return ApiErrors.createException(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                "this replica's copy of the block at height=" + height + " is missing or damaged; try another replica");
+    }
+}

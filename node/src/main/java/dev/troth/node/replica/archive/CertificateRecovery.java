@@ -1,0 +1,84 @@
+package dev.troth.node.replica.archive;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.node.replica.certification.Certifier;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.TransferResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs the headers of damaged blocks again, for a replica that has executed them and finds no certificate. A replica never
+ * executes a block below its checkpoint, so each would otherwise wait for the other. Thread-safe; it blocks on the disk.
+ */
+public record CertificateRecovery(ArchivedHistory history, Certifier certifier, KeySet initialKeySet) {
+    /** Signs only the headers that the hash chain links to this replica's certified history. */
+    public void onRepairResponse(TransferResponse response) {
+        ChainState state = history.getChainState();
+        long firstHeight = response.getRequest().getFirstHeight();
+        if (state == null
+                || response.getUncertifiedHeadersCount() == 0
+                || firstHeight < 1
+                || firstHeight > state.getHeight()) {
+            return;
+        }
+        int count = (int) Math.min(response.getUncertifiedHeadersCount(), state.getHeight() - firstHeight + 1);
+        ByteString lastHash = findHeaderHash(state, firstHeight + count - 1);
+        if (lastHash == null) {
+            return;
+        }
+        for (ByteString bytes :
+                selectLinkedHeaders(response.getUncertifiedHeadersList().subList(0, count), lastHash)) {
+            BlockHeader header = parseHeader(bytes);
+            KeySet keySet = findKeySet(state, header.getKeyEpoch());
+            if (keySet != null) {
+                certifier.signCertifiedHeader(header.getHeight(), keySet, bytes);
+            }
+        }
+    }
+
+    /** Returns the longest suffix of {@code headers} that is a hash chain whose last header has {@code lastHash}. */
+    static List<ByteString> selectLinkedHeaders(List<ByteString> headers, ByteString lastHash) {
+        int startIndex = headers.size();
+        ByteString expectedHash = lastHash;
+        while (startIndex > 0 && Hashes.hashHeader(headers.get(startIndex - 1)).equals(expectedHash)) {
+            startIndex--;
+            expectedHash = parseHeader(headers.get(startIndex)).getPreviousHash();
+        }
+        return headers.subList(startIndex, headers.size());
+    }
+
+    private @Nullable ByteString findHeaderHash(ChainState state, long height) {
+        if (height == state.getHeight()) {
+            return state.getHeaderHash();
+        }
+        BlockHeader next = findHeader(height + 1);
+        return next == null ? null : next.getPreviousHash();
+    }
+
+    private @Nullable KeySet findKeySet(ChainState state, long epoch) {
+        if (epoch == state.getKeySet().getEpoch()) {
+            return state.getKeySet();
+        }
+        if (epoch == 0) {
+            return initialKeySet;
+        }
+        BlockHeader epochEnd = findHeader(state.getEpochEndHeights().get(Math.toIntExact(epoch - 1)));
+        return epochEnd == null ? null : epochEnd.getNextKeySet();
+    }
+
+    private @Nullable BlockHeader findHeader(long height) {
+        ArchivedBlock block = history.findBlock(height);
+        return block == null ? null : Certificates.getTrustedHeader(block.getCertificate());
+    }
+
+    private static BlockHeader parseHeader(ByteString bytes) {
+        return Protobufs.parseTrusted(BlockHeader.parser(), bytes, "header");
+    }
+}

@@ -1,0 +1,160 @@
+package dev.troth.node.replica.archive;
+
+import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.node.runtime.Environment;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.MemberStatus;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a second local copy of the blocks that a member has missed, until it has them. Such a block is on a bare majority,
+ * where one lost disk and one damaged record would otherwise destroy it. Runs on its own executor.
+ */
+public final class SpareBlockCopier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpareBlockCopier.class);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+    /** A healthy member reports a block, and makes it durable, within this many ticks. */
+    private static final int LAG_TICK_COUNT = 8;
+
+    private static final int MAX_STEP_BLOCK_COUNT = 1024;
+    private static final long MAX_STEP_BYTES = 4 << 20;
+
+    /** Below this, a warning precedes the halt for a full disk. A copy is never deleted to free space. */
+    private static final long LOW_SPACE_BYTES = 4L << 30;
+
+    private static final int WARNING_INTERVAL_TICK_COUNT = 240;
+
+    private record Sample(long certifiedHeight, long minMemberHeight) {}
+
+    private final Supplier<Disk> diskOpener;
+    private final LongSupplier certifiedHeight;
+    private final LongFunction<@Nullable ArchivedBlock> blockReader;
+    private final ArchiveRepair repair;
+    private final Supplier<List<MemberStatus>> memberStatuses;
+    private final BooleanSupplier isCaughtUp;
+    private final Deque<Sample> samples = new ArrayDeque<>();
+
+    private SpareBlocks spares;
+    private boolean directoryMissing;
+    private long tickCount;
+
+    /** The blocks up to this height are copied, or need no copy. */
+    private long coveredHeight;
+
+    /** The blocks that a starting replica fetches were committed without it, and can be the whole history. */
+    private boolean skipsBlocks;
+
+    /** {@code diskOpener} creates the directory if it does not exist. */
+    SpareBlockCopier(
+            Supplier<Disk> diskOpener,
+            LongSupplier certifiedHeight,
+            LongFunction<@Nullable ArchivedBlock> blockReader,
+            ArchiveRepair repair,
+            Supplier<List<MemberStatus>> memberStatuses,
+            BooleanSupplier isCaughtUp) {
+        this.diskOpener = diskOpener;
+        this.spares = new SpareBlocks(diskOpener.get());
+        this.certifiedHeight = certifiedHeight;
+        this.blockReader = blockReader;
+        this.repair = repair;
+        this.memberStatuses = memberStatuses;
+        this.isCaughtUp = isCaughtUp;
+        this.coveredHeight = spares.getLastHeight();
+        this.skipsBlocks = spares.getSizeBytes() == 0;
+    }
+
+    public static void start(
+            Environment environment,
+            ArchivedHistory history,
+            ArchiveRepair repair,
+            Supplier<List<MemberStatus>> memberStatuses,
+            BooleanSupplier isCaughtUp) {
+        var copier = new SpareBlockCopier(
+                () -> environment.openDisk(SpareBlocks.DIRECTORY_NAME),
+                history::getCertifiedHeight,
+                history::findBlock,
+                repair,
+                memberStatuses,
+                isCaughtUp);
+        environment.createExecutor("spare-blocks").repeat(TICK_INTERVAL, copier::onTick);
+    }
+
+    public void onTick() {
+        try {
+            if (directoryMissing) {
+                spares = new SpareBlocks(diskOpener.get());
+                directoryMissing = false;
+            }
+            updateCopies();
+        } catch (UncheckedIOException exception) {
+            if (!(exception.getCause() instanceof NoSuchFileException)) {
+                throw exception;
+            }
+            // Reopening now could recreate a data directory that was moved, which halts the replica within a tick.
+            directoryMissing = true;
+            LOGGER.warn("Creating a deleted directory again: name={}", SpareBlocks.DIRECTORY_NAME);
+        }
+    }
+
+    private void updateCopies() {
+        List<MemberStatus> members = memberStatuses.get();
+        Sample latest = new Sample(
+                certifiedHeight.getAsLong(),
+                members.stream()
+                        .mapToLong(MemberStatus::getCertifiedHeight)
+                        .min()
+                        .orElse(0));
+        samples.addLast(latest);
+        Sample oldest = samples.size() > LAG_TICK_COUNT ? samples.removeFirst() : samples.getFirst();
+        coveredHeight = Math.max(coveredHeight, skipsBlocks ? latest.certifiedHeight() : latest.minMemberHeight());
+        skipsBlocks &= !isCaughtUp.getAsBoolean();
+
+        if (repair.findFirstDamagedHeight() == null) {
+            spares.discardUntil(Math.min(oldest.minMemberHeight(), latest.minMemberHeight()));
+        } else {
+            repair.repairFromSpares(spares, MAX_STEP_BYTES);
+        }
+        copyBlocks((members.stream().allMatch(MemberStatus::getReporting) ? oldest : latest).certifiedHeight());
+        if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0
+                && spares.getSizeBytes() > 0
+                && spares.getUsableBytes() < LOW_SPACE_BYTES) {
+            LOGGER.warn(
+                    "The disk is almost full, and holds copies of blocks that a member lacks; start or replace that member, or add space:"
+                            + " spare_bytes={} usable_bytes={}",
+                    spares.getSizeBytes(),
+                    spares.getUsableBytes());
+        }
+    }
+
+    private void copyBlocks(long lastHeight) {
+        List<ArchivedBlock> blocks = new ArrayList<>();
+        long maxCount = Math.min(MAX_STEP_BLOCK_COUNT, lastHeight - coveredHeight);
+        for (long bytes = 0; bytes < MAX_STEP_BYTES && blocks.size() < maxCount; ) {
+            ArchivedBlock block = blockReader.apply(coveredHeight + 1 + blocks.size());
+            if (block == null) {
+                break;
+            }
+            blocks.add(block);
+            bytes += block.getSerializedSize();
+        }
+        if (!blocks.isEmpty()) {
+            spares.appendAll(coveredHeight + 1, blocks);
+            coveredHeight += blocks.size();
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package dev.troth.node.replica.health;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.node.clock.GroupClock;
+import dev.troth.node.replica.archive.ArchiveRepair;
+import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.replica.certification.BlockSigner;
+import dev.troth.node.replication.LogStatus;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.ReplicaRole;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import java.util.function.LongSupplier;
+
+/**
+ * Tracks whether a replica may answer, and explains why not. A replica cannot tell that its disk is old, so after every
+ * start it answers nothing, stale reads included, until it has certified a height that the leader confirmed since.
+ */
+public final class Readiness {
+    /** A replica that is further behind the log would only make its clients wait for a timeout. */
+    public static final long MAX_LAG_BLOCKS = 256;
+
+    private final String replicaId;
+    private final KeySet initialKeySet;
+    private final SerialExecutor executor;
+    private final ReplicatedLog log;
+    private final GroupClock clock;
+    private final ArchivedHistory history;
+    private final BlockSigner signer;
+    private final ArchiveRepair repair;
+    private final ProgressMonitor progress;
+    private final LongSupplier maxReportedHeight;
+    private volatile long requiredHeight = Long.MAX_VALUE;
+    private volatile long publishedHeight;
+    private boolean probing;
+
+    public Readiness(
+            String replicaId,
+            KeySet initialKeySet,
+            SerialExecutor executor,
+            ReplicatedLog log,
+            GroupClock clock,
+            ArchivedHistory history,
+            BlockSigner signer,
+            ArchiveRepair repair,
+            ProgressMonitor progress,
+            LongSupplier maxReportedHeight) {
+        this.replicaId = replicaId;
+        this.initialKeySet = initialKeySet;
+        this.executor = executor;
+        this.log = log;
+        this.clock = clock;
+        this.history = history;
+        this.signer = signer;
+        this.repair = repair;
+        this.progress = progress;
+        this.maxReportedHeight = maxReportedHeight;
+        this.publishedHeight = history.getCertifiedHeight();
+    }
+
+    /** Asks the leader for the height to catch up to, unless that is known and reads succeed. Call it on the publish executor. */
+    public void probeLeader() {
+        if ((requiredHeight != Long.MAX_VALUE && !progress.hasReadFailed())
+                || probing
+                || log.getStatus().leaderId() == null) {
+            return;
+        }
+        probing = true;
+        var _ = progress.requestReadHeight()
+                .whenCompleteAsync(
+                        (height, failure) -> {
+                            probing = false;
+                            if (failure == null) {
+                                requiredHeight = Math.min(requiredHeight, Math.max(1, height));
+                            }
+                        },
+                        executor);
+    }
+
+    public void onPublished(long height) {
+        publishedHeight = height;
+    }
+
+    /** Returns whether {@code height} is known to have been committed after this process started. */
+    public boolean isCommittedAfterStart(long height) {
+        return height > requiredHeight;
+    }
+
+    public boolean isCaughtUp() {
+        return publishedHeight >= Math.max(requiredHeight, getGroupHeight() - MAX_LAG_BLOCKS);
+    }
+
+    /** This replica's log knows only of the commits whose entries have reached it. */
+    private long getGroupHeight() {
+        return Math.max(log.getStatus().committedHeight(), maxReportedHeight.getAsLong());
+    }
+
+    /** Returns whether clients should use this replica. One with a damaged archive is not ready, but it still serves. */
+    public boolean isServing() {
+        return getWaitReason(log.getStatus()).isEmpty();
+    }
+
+    public ApiException createRefusal() {
+        return ApiErrors.createException(
+                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                "replica " + replicaId + " is not ready: " + getWaitReason(log.getStatus()));
+    }
+
+    public ReplicaStatus.Builder describe() {
+        LogStatus logStatus = progress.isLogStalled() ? log.getStatus().withoutLeader() : log.getStatus();
+        ChainState state = history.getChainState();
+        String waitReason = getWaitReason(logStatus);
+        Long damagedHeight = repair.findFirstDamagedHeight();
+        if (waitReason.isEmpty() && damagedHeight != null) {
+            waitReason = "its archive is damaged at height=" + damagedHeight + ", and it waits for another replica's"
+                    + " copy; it serves meanwhile, but erase no other disk";
+        }
+        long discardedHeight = log.getDiscardedHeight();
+        if (waitReason.isEmpty() && history.getDurableHeight() < discardedHeight) {
+            waitReason = "its archive is not yet durable up to height=" + discardedHeight
+                    + ", and its log lacks those blocks; it serves meanwhile, but erase no other disk";
+        }
+        if (waitReason.isEmpty()) {
+            waitReason = progress.getStorageStallReason();
+        }
+        String leaderId = logStatus.leaderId();
+        return ReplicaStatus.newBuilder()
+                .setReplicaId(replicaId)
+                .setRole(logStatus.role())
+                .setReady(waitReason.isEmpty())
+                .setWaitReason(waitReason)
+                .setLeaderId(leaderId == null ? "" : leaderId)
+                .setTerm(logStatus.term())
+                .setCommittedHeight(logStatus.committedHeight())
+                .setCertifiedHeight(publishedHeight)
+                .setBlockTimeMillis(state == null ? 0 : state.getTimeMillis())
+                .setClockSkewMillis(clock.getSkewMillis())
+                .setKeySet(getKeySet())
+                .addAllVoterIds(logStatus.voterIds());
+    }
+
+    public KeySet getKeySet() {
+        ChainState state = history.getChainState();
+        return state == null ? initialKeySet : state.getKeySet();
+    }
+
+    private String getWaitReason(LogStatus logStatus) {
+        if (logStatus.role() == ReplicaRole.REPLICA_ROLE_RECOVERING) {
+            return logStatus.waitReason().isEmpty() ? "it is recovering its log" : logStatus.waitReason();
+        }
+        String stallReason = progress.getStallReason();
+        if (!stallReason.isEmpty()) {
+            return stallReason;
+        }
+        if (logStatus.leaderId() == null) {
+            return "it knows of no leader, and waits for a majority of the replicas";
+        }
+        if (!isCaughtUp()) {
+            return "it is catching up: certified_height=" + publishedHeight + " committed_height=" + getGroupHeight();
+        }
+        KeySet keySet = getKeySet();
+        if (!signer.canSign(keySet.getMembersList())) {
+            return "key epoch " + keySet.getEpoch() + " does not list it with a key from its signing_key_directory";
+        }
+        return progress.getFailureReason();
+    }
+}

@@ -1,0 +1,2 @@
+/** Detects stalls, and decides whether a replica may serve clients and lead. */
+package dev.troth.node.replica.health;

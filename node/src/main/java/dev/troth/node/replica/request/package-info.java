@@ -1,0 +1,2 @@
+/** Routes clients' commands to the leader, and schedules their reads. */
+package dev.troth.node.replica.request;
