@@ -22,3 +22,11 @@ above it disappeared.
 
 `ConsoleAccuracyTest.declinesTheDoubleClickedPledgeAndReportsAFailureAfterEscape`. It sends both clicks to one point through the DevTools
 protocol, and waits for the prompt between them, so it does not depend on the browser's frame timing.
+
+## Two separate clicks
+
+The first fix treated a symptom. Two clicks 650 ms apart are no double-click, so the second still hit the row that the prompt had moved under
+the pointer, and t3 was declined for t6. A longer interval would only move that limit.
+
+The prompt is now a modal dialog. It moves nothing, and no other row can be activated while it is open. A click on its backdrop keeps the
+focus in the reason. `ConsoleAccuracyTest.declinesTheFirstClickedPledgeAfterTwoSeparateClicks` failed before.

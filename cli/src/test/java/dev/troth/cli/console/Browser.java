@@ -82,8 +82,8 @@ final class Browser implements AutoCloseable {
         retryUntilPassing(() -> driver.findElement(control).click());
     }
 
-    /** Double-clicks at the element's position, and runs {@code betweenClicks} after the first click. */
-    void doubleClickElement(String selector, Runnable betweenClicks) {
+    /** Clicks twice at the element's position. {@code secondClickCount} is 2 for a double-click, and 1 for a slower one. */
+    void clickElementTwice(String selector, int secondClickCount, Runnable betweenClicks) {
         waitForElementCount(selector, 1);
         List<?> point = (List<?>) runScript("""
                 const element = document.querySelector(args[0]);
@@ -92,7 +92,7 @@ final class Browser implements AutoCloseable {
                 return [x + width / 2, y + height / 2];""", selector);
         dispatchClick(point, 1);
         betweenClicks.run();
-        dispatchClick(point, 2);
+        dispatchClick(point, secondClickCount);
     }
 
     private void dispatchClick(List<?> point, int clickCount) {

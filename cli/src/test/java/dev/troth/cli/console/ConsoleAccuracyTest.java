@@ -35,8 +35,8 @@ class ConsoleAccuracyTest extends ConsoleScenario {
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#pledges", "No response 12");
 
-        browser.doubleClickElement(
-                "[aria-label='Decline org-01:unit-5']", () -> browser.waitForElementCount("[name=reason]:focus", 1));
+        browser.clickElementTwice(
+                "[aria-label='Decline org-01:unit-5']", 2, () -> browser.waitForElementCount("[name=reason]:focus", 1));
         browser.pressKeys("tripped", Keys.ENTER);
         browser.clickControl("Declined 1");
         browser.waitForElementCount("#pledges tbody tr", 1);
@@ -59,6 +59,27 @@ class ConsoleAccuracyTest extends ConsoleScenario {
         browser.pressKeys(Keys.ESCAPE);
         browser.runScript("failDecline()");
         browser.waitForText(".prompt", "The decline is unconfirmed");
+    }
+
+    @Test
+    void declinesTheFirstClickedPledgeAfterTwoSeparateClicks() {
+        putResource(home, "turbines");
+        String roundId = openClosingRound("slow-clicks", id -> {
+            for (int number = 1; number <= 12; number++) {
+                submitPledge(home, id, "t" + number, "{'resource': 'org-01:turbines', 'kw': 8000}");
+            }
+        });
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("#pledges", "No response 12");
+
+        browser.clickElementTwice(
+                "[aria-label='Decline org-01:t6']", 1, () -> browser.waitForElementCount("[name=reason]:focus", 1));
+        browser.runScript("await new Promise(requestAnimationFrame)");
+        browser.pressKeys("tripped", Keys.ENTER);
+
+        browser.clickControl("Declined 1");
+        browser.waitForElementCount("#pledges tbody tr", 1);
+        browser.waitForText("#pledges tbody", "org-01:t6 ");
     }
 
     @Test

@@ -1,10 +1,10 @@
 import { encodeUrl } from './api.js';
-import { createKeyHandler, html } from './dom.js';
+import { html } from './dom.js';
 import { isCommitted, isDeclined } from './pledge-state.js';
 import { formatPower } from './quantities.js';
 import { isAwaitingDecision, isDecided } from './round-state.js';
 import { announcesDeclines, declinesPendingPledges } from './rules.js';
-import { renderButton, renderNotice } from './widgets.js';
+import { renderButton, renderNotice, renderPrompt } from './widgets.js';
 
 const MAX_REASON_LENGTH = 1024;
 
@@ -51,13 +51,8 @@ export class DeclinePrompt {
       return null;
     }
     const closePrompt = () => this.#selectPledge(undefined);
-    return html.form(
-      {
-        id: `decline-${pledge.id}`,
-        class: 'prompt',
-        onsubmit: (event) => this.#declinePledge(event.target.elements.reason.value.trim()),
-        onkeydown: createKeyHandler(['Escape'], closePrompt),
-      },
+    const form = html.form(
+      { onsubmit: (event) => this.#declinePledge(event.target.elements.reason.value.trim()) },
       renderNotice(
         'warning',
         `Decline ${pledge.id}, ${formatPower(pledge.committed_kw ?? pledge.kw)} on ${pledge.resource}?`,
@@ -83,6 +78,7 @@ export class DeclinePrompt {
       ),
       this.#error && renderDeclineError(this.#error, this.canDecline(round, pledge)),
     );
+    return renderPrompt(`Decline ${pledge.id}`, closePrompt, form);
   }
 
   /** The prompt stays open during a request, because it reports the result. */

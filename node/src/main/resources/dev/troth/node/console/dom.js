@@ -1,6 +1,6 @@
 // Builds and updates DOM nodes. A string child always becomes a text node, so no value is parsed as markup.
 
-const EVENT_PROPERTIES = ['onclick', 'oninput', 'onkeydown', 'onsubmit'];
+const EVENT_PROPERTIES = ['onclick', 'oninput', 'onkeydown', 'onmousedown', 'onsubmit'];
 
 /** `html.a({href}, 'text')` creates an element. The attributes are optional, and arrays of children are flattened. */
 export const html = createFactories('http://www.w3.org/1999/xhtml');
@@ -92,6 +92,8 @@ function getKey(node) {
 }
 
 function patchElement(current, next) {
+  // `showModal` sets this attribute of a dialog.
+  next.toggleAttribute('open', current.hasAttribute('open'));
   for (const name of current.getAttributeNames().filter((name) => !next.hasAttribute(name))) {
     current.removeAttribute(name);
   }

@@ -36,6 +36,7 @@ function renderConsole() {
   patchChildren(pageElement, page ? page.render() : renderLoaded(session.statusPoller));
   pageElement.classList.toggle('stale', alerts.isStale === true);
   document.title = page ? `${page.title} · Troth` : 'Troth';
+  pageElement.querySelector('dialog:not([open])')?.showModal();
   updateFocus();
 }
 

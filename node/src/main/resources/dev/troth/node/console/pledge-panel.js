@@ -33,10 +33,10 @@ export class PledgePanel {
         title,
         controls: [this.#renderSearchField(), isDecided(round) && this.#renderFilters(index)],
       },
-      this.#declinePrompt.render(round, index),
       matches.length > 0
         ? this.#table.render(this.#listColumns(session, round), matches)
         : renderEmptyState(emptyText),
+      this.#declinePrompt.render(round, index),
     );
   }
 

@@ -1,7 +1,7 @@
 // The elements that several pages share. A `tone` is 'neutral', 'active', 'good', 'warning' or 'critical'.
 
 import { encodeUrl, getName } from './api.js';
-import { html } from './dom.js';
+import { createKeyHandler, html } from './dom.js';
 import { formatInteger } from './quantities.js';
 
 const { a, button, dd, div, dl, dt, h1, h2, header, p, section, span, strong, table, tbody, td, th, thead, tr } = html;
@@ -24,6 +24,20 @@ export function renderBadge(tone, text) {
 
 export function renderNotice(tone, title, ...content) {
   return div({ class: `notice ${tone}` }, strong(title), ' ', content);
+}
+
+/** A modal dialog: it moves no content, and the rest of the page is inert while it is rendered. */
+export function renderPrompt(label, onDismiss, content) {
+  return html.dialog(
+    {
+      class: 'prompt',
+      'aria-label': label,
+      onkeydown: createKeyHandler(['Escape'], onDismiss),
+      // The dialog is the target of a click on its backdrop, which would take the focus from its field.
+      onmousedown: (event) => event.target !== event.currentTarget,
+    },
+    content,
+  );
 }
 
 export function renderEmptyState(...content) {
