@@ -19,9 +19,12 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -247,6 +250,50 @@ class CommandTest {
         assertThat(result.err())
                 .contains("nothing was imported", "pump: INVALID_ARGUMENT: capacity_kw", name + ": CAPACITY_IN_USE");
         assertThat(succeed("resource list --organization org-01")).doesNotContain("valid-row");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" --dry-run", ""})
+    void importsNothingIfTheRowsFitOnlySeparately(String option, @TempDir Path directory) throws IOException {
+        // Each row takes 770 KB of the 512 MiB.
+        String agents = IntStream.range(0, 1_000).mapToObj(index -> "a" + index).collect(Collectors.joining(";"));
+        Path file = Files.writeString(
+                directory.resolve("fleet.csv"),
+                IntStream.range(0, 700)
+                        .mapToObj(index -> "oversized-" + index + ",5," + agents)
+                        .collect(Collectors.joining("\n", "name,capacity_kw,agents\n", "")));
+
+        Result result = run("resource import " + file + " --organization org-01" + option);
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(result.err()).contains("nothing was imported", "need 538764800 bytes");
+        assertThat(succeed("resource list --organization org-01")).doesNotContain("oversized");
+    }
+
+    @Test
+    void printsTheCursorWhenASignalEndsAFollowedFeed() throws IOException {
+        succeed("open org-01:followed --target 1MW --deadline +10m --window +1h/1h --product followed");
+        String command = "updates --product followed --organization org-01 --dir " + cluster.getDirectory();
+        List<String> arguments = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        arguments.addAll(List.of((command + " --follow").split(" ", -1)));
+        Process process = new ProcessBuilder(arguments).start();
+        try {
+            assertThat(process.inputReader().readLine()).contains("org-01:followed");
+            // The second update comes in a later page, which shows that the first one's cursor is recorded.
+            succeed("cancel org-01:followed");
+            assertThat(process.inputReader().readLine()).contains("ABORTED");
+            process.toHandle().destroy();
+
+            String hint = process.errorReader().lines().toList().getLast();
+            assertThat(hint).matches("Resume with --after=.+");
+            assertThat(runExactly(hint.replace("Resume with", command)).out()).doesNotContain("OPEN");
+        } finally {
+            process.destroyForcibly();
+        }
     }
 
     @Test

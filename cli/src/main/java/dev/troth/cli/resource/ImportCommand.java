@@ -7,6 +7,7 @@ import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
+import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
@@ -83,10 +84,11 @@ final class ImportCommand extends ClientCommand {
                 errors.add(row.name() + ": " + e.getMessage());
             }
         }
-        errors.addAll(listRefusals(client, changes));
+        List<CheckResourceResponse> estimates = checkResources(client, changes, errors);
         if (!errors.isEmpty()) {
             throw new IllegalArgumentException(ResourceSheet.describeErrors(file.toString(), errors));
         }
+        requireMemory(estimates);
         if (dryRun) {
             print(
                     ListResourcesResponse.newBuilder().addAllResources(results),
@@ -96,13 +98,32 @@ final class ImportCommand extends ClientCommand {
         return putResources(client, changes, results.size() - changes.size());
     }
 
-    private static List<String> listRefusals(TrothClient client, List<PutResourceRequest> requests) {
-        List<String> refusals = new ArrayList<>();
+    /** Each row may fit alone. A resource cannot be deleted, so a partial import would keep the memory that it took. */
+    private void requireMemory(List<CheckResourceResponse> estimates) {
+        long addedBytes = estimates.stream()
+                .mapToLong(CheckResourceResponse::getAddedBytes)
+                .sum();
+        long freeBytes = estimates.stream()
+                .filter(estimate -> estimate.getAddedBytes() > 0)
+                .mapToLong(CheckResourceResponse::getFreeBytes)
+                .min()
+                .orElse(0);
+        if (addedBytes > freeBytes) {
+            throw new IllegalArgumentException("nothing was imported from " + file + ": its rows need " + addedBytes
+                    + " bytes of memory, but the limit on resources and the heap of " + getOrganizationId() + " leave "
+                    + freeBytes + "; see docs/limits.md");
+        }
+    }
+
+    /** Returns the responses of the valid requests, and adds a line to {@code refusals} for each other one. */
+    private static List<CheckResourceResponse> checkResources(
+            TrothClient client, List<PutResourceRequest> requests, List<String> refusals) {
+        List<CheckResourceResponse> estimates = new ArrayList<>();
         for (List<PutResourceRequest> batch : splitIntoBatches(requests)) {
             var results = batch.stream().map(client::checkResource).toList();
             for (int index = 0; index < batch.size(); index++) {
                 try {
-                    await(results.get(index));
+                    estimates.add(await(results.get(index)));
                 } catch (ApiException e) {
                     if (e.getError().getRetryable()) {
                         throw e;
@@ -111,7 +132,7 @@ final class ImportCommand extends ClientCommand {
                 }
             }
         }
-        return refusals;
+        return estimates;
     }
 
     /** Names each row that was not written. After an unknown result it sends no further batch. */

@@ -52,7 +52,11 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
     @Nullable
     String product;
 
-    @Option(names = "--zone", paramLabel = "NAME", description = "Its grid zone.")
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            converter = EmptyValues.NonEmptyNameConverter.class,
+            description = "Its grid zone. --clear zone removes it.")
     @Nullable
     String zone;
 

@@ -11,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +34,6 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                     + "|gesamt(ergebnis)?|insgesamt|razem|celkem|toplam");
     /** Words for a sum that are also names of sites. */
     private static final Pattern AMBIGUOUS_SUM_NAME = Pattern.compile("somm[ae]|s[ou]ma|all|overall|total[km]w");
-    /** Also matches what is no valid capacity: a fraction of a kW, groups of two digits, and a number with a unit or a note. */
-    private static final Pattern SPLIT_CAPACITY =
-            Pattern.compile("(?i)\\+?(([1-9][0-9]{0,2}|[1-9][0-9]?(,[0-9]{2})+),[0-9]{3}(\\.[0-9]+)?"
-                    + "( ?([km]w(?!h)[a-z]*|w))?( ?[*(][^,]*)?|[0-9]+,[0-9]+ ?[km]?w)(,|$)");
 
     private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
     private static final String SECOND_HEADER_ERROR =
@@ -77,8 +71,6 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         private final Map<String, ResourceRow> rows = new LinkedHashMap<>();
         private final List<String> errors = new ArrayList<>();
         private final Set<String> otherOrganizationIds = new LinkedHashSet<>();
-        private final BitSet ungroupedColumns = new BitSet();
-        private final List<String> adjacentNumbers = new ArrayList<>();
         private int otherRowCount;
 
         RowParser(String fileName, String organizationId, @Nullable Character decimalMark) {
@@ -94,19 +86,15 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             } catch (IllegalArgumentException e) {
                 throw InputErrors.create(fileName + ": " + e.getMessage());
             }
-            for (int index = 0; index <= header.getCapacityIndex(); index++) {
-                ungroupedColumns.set(index, table.isUngroupedColumn(index, header.countTitledColumns()));
-            }
             for (int index = 0; index < table.rowsAboveHeader().size(); index++) {
                 if (looksLikeResource(header, table.rowsAboveHeader().get(index))) {
                     errors.add("row " + (index + 1)
                             + ": has a name and a capacity, but is above the header; move or delete it");
                 }
             }
-            var splits = new SheetSplits(header, table.listDataRows());
             for (int index = 0; index < table.rows().size(); index++) {
                 try {
-                    parseRow(header, splits, table.rows().get(index));
+                    parseRow(header, table.rows().get(index), table.separator());
                     refuseSumOfAdjacentRows(header, table.rows(), index);
                 } catch (IllegalArgumentException e) {
                     errors.add("row " + (table.rowsAboveHeader().size() + index + 2) + ": " + e.getMessage());
@@ -130,10 +118,6 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             if (otherRowCount > 0) {
                 notes.add("skipped " + otherRowCount + " rows of " + String.join(", ", otherOrganizationIds));
             }
-            if (!adjacentNumbers.isEmpty()) {
-                notes.add("read numbers such as " + InputErrors.quote(adjacentNumbers.getFirst())
-                        + " as two cells, because the file has no thousands separators");
-            }
             return notes;
         }
 
@@ -145,17 +129,16 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                             .isEmpty();
         }
 
-        private void refuseSumOfAdjacentRows(SheetHeader header, List<SheetTable.Row> tableRows, int index) {
-            String name =
-                    Objects.requireNonNull(header.findCell(tableRows.get(index).cells(), Column.NAME));
+        private void refuseSumOfAdjacentRows(SheetHeader header, List<List<String>> tableRows, int index) {
+            String name = Objects.requireNonNull(header.findCell(tableRows.get(index), Column.NAME));
             if (!AMBIGUOUS_SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
                 return;
             }
             BigDecimal capacity = readCapacityOrZero(header, tableRows.get(index));
-            for (List<SheetTable.Row> adjacentRows :
+            for (List<List<String>> adjacentRows :
                     List.of(tableRows.subList(0, index).reversed(), tableRows.subList(index + 1, tableRows.size()))) {
                 BigDecimal sum = BigDecimal.ZERO;
-                for (SheetTable.Row row : adjacentRows) {
+                for (List<String> row : adjacentRows) {
                     sum = sum.add(readCapacityOrZero(header, row));
                     if (sum.signum() > 0 && sum.compareTo(capacity) == 0) {
                         throw new IllegalArgumentException(
@@ -166,20 +149,12 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
         }
 
-        private BigDecimal readCapacityOrZero(SheetHeader header, SheetTable.Row row) {
-            List<BigDecimal> readings = SheetNumbers.listReadings(header.getCapacityCell(row.cells()), decimalMark);
+        private BigDecimal readCapacityOrZero(SheetHeader header, List<String> row) {
+            List<BigDecimal> readings = SheetNumbers.listReadings(header.getCapacityCell(row), decimalMark);
             return readings.isEmpty() ? BigDecimal.ZERO : readings.getFirst();
         }
 
-        private void parseRow(SheetHeader header, SheetSplits splits, SheetTable.Row tableRow) {
-            long resourceLineCount = tableRow.unquotedRows().stream()
-                    .filter(line -> looksLikeResource(header, line))
-                    .count();
-            if (resourceLineCount > 1) {
-                throw new IllegalArgumentException("has a quote that joins " + resourceLineCount
-                        + " lines with a name and a capacity into one row; remove the quotes");
-            }
-            List<String> cells = tableRow.cells();
+        private void parseRow(SheetHeader header, List<String> cells, char separator) {
             if (cells.stream().allMatch(String::isEmpty)) {
                 return;
             }
@@ -196,7 +171,9 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                 throw new IllegalArgumentException(SECOND_HEADER_ERROR);
             }
             header.requireAligned(cells);
-            tableRow.digitCommaIndexes().forEach(index -> refuseSplitNumber(header, splits, cells, index));
+            if (separator == ',') {
+                header.requireNoSplitNumber(cells);
+            }
             String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
             String owner = resolveOwner(header, cells);
             if (Identifiers.isValidId(name)) {
@@ -206,9 +183,9 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                             "name '" + name + "' contradicts organization " + InputErrors.quote(ownerCell));
                 }
                 name = Identifiers.getName(name);
-            }
-            if (SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
-                throw new IllegalArgumentException("'" + name + "' is a sum, not a resource; delete the row");
+            } else if (SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
+                throw new IllegalArgumentException("'" + name
+                        + "' is a sum, not a resource; delete the row, or write the name as ORGANIZATION:" + name);
             }
             requireName("name", name);
             refuseMisspelling("organization", requireName("organization", owner), organizationId);
@@ -232,77 +209,6 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
         }
 
-        /** A row may omit its last cells, so one whose number was split at a comma can still fit the header. */
-        private void refuseSplitNumber(SheetHeader header, SheetSplits splits, List<String> cells, int index) {
-            if (header.isColumnAfter(Column.ORGANIZATION, index)
-                    && organizationId.equals(header.findCell(cells, Column.ORGANIZATION))) {
-                return; // A split would have shifted the organization out of its column.
-            }
-            List<String> joined = new ArrayList<>(cells);
-            String number = cells.get(index) + "," + joined.remove(index + 1);
-            joined.set(index, number);
-            boolean mayHaveShiftedOwner = !mayBeOwnResource(header, cells)
-                    && cells.subList(index, cells.size()).contains(organizationId);
-            boolean mayBeSplitCapacity = index == header.getCapacityIndex()
-                    && (mayBeOwnResource(header, joined) || mayHaveShiftedOwner)
-                    && SPLIT_CAPACITY
-                            .matcher(String.join(",", cells.subList(index, cells.size())))
-                            .lookingAt();
-            if (index > header.getCapacityIndex()
-                    || !(mayBeSplitCapacity || isValidRow(header, joined, number, decimalMark))) {
-                if ((mayBeOwnResource(header, joined) || mayHaveShiftedOwner)
-                        && !header.hasSameKnownCells(cells, joined)
-                        && (index >= header.getCapacityIndex() || hasValidCapacity(header, joined, decimalMark))) {
-                    requireSeparateCells(splits, cells, index, mayHaveShiftedOwner && mayBeOwnResource(header, joined));
-                }
-                return;
-            }
-            // Without thousands separators, the comma can only be a decimal mark.
-            boolean isUngrouped = ungroupedColumns.get(index);
-            if (isUngrouped && (Objects.equals(decimalMark, '.') || !isValidRow(header, joined, number, ','))) {
-                adjacentNumbers.add(number);
-                return;
-            }
-            boolean isDecimalOnly = isUngrouped
-                    || (!mayBeSplitCapacity
-                            && SheetNumbers.listReadings(number, '.').isEmpty());
-            throw createSplitError(number, isDecimalOnly);
-        }
-
-        private void requireSeparateCells(SheetSplits splits, List<String> cells, int index, boolean changesOwner) {
-            boolean mayBeGrouped = splits.mayBeGrouped(cells, index);
-            boolean mayBeDecimal = !Objects.equals(decimalMark, '.') && splits.mayBeDecimal(cells, index);
-            if (!mayBeGrouped && !mayBeDecimal) {
-                return;
-            }
-            String number = cells.get(index) + "," + cells.get(index + 1);
-            if (changesOwner || (mayBeDecimal && decimalMark != null) || !splits.areSeparateCells(cells, index)) {
-                throw createSplitError(number, !mayBeGrouped);
-            }
-            adjacentNumbers.add(number);
-        }
-
-        private IllegalArgumentException createSplitError(String number, boolean isDecimalOnly) {
-            return new IllegalArgumentException(InputErrors.quote(number)
-                    + " could be one number or two cells; quote the number or the cells, separate cells with ';',"
-                    + " or make the capacity the last column"
-                    + (decimalMark == null && isDecimalOnly
-                            ? "; if the file has no decimal comma, pass --decimal-mark '.'"
-                            : ""));
-        }
-
-        private boolean isValidRow(
-                SheetHeader header, List<String> cells, String joinedNumber, @Nullable Character mark) {
-            return !SheetNumbers.listReadings(joinedNumber, mark).isEmpty()
-                    && mayBeOwnResource(header, cells)
-                    && hasValidCapacity(header, cells, mark);
-        }
-
-        private static boolean hasValidCapacity(SheetHeader header, List<String> cells, @Nullable Character mark) {
-            return SheetNumbers.listReadings(header.getCapacityCell(cells), mark).stream()
-                    .anyMatch(capacity -> capacity.scale() <= (header.has(Column.CAPACITY_MW) ? MW_TO_KW_DIGITS : 0));
-        }
-
         /** An id in the name column takes precedence over the organization column. */
         private String resolveOwner(SheetHeader header, List<String> cells) {
             String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
@@ -311,22 +217,12 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                     : Objects.requireNonNullElse(header.findCell(cells, Column.ORGANIZATION), organizationId);
         }
 
-        private boolean mayBeOwnResource(SheetHeader header, List<String> cells) {
-            String owner = header.findCell(cells, Column.ORGANIZATION);
-            String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
-            return (owner == null || resolveOwner(header, cells).equals(organizationId))
-                    && !name.isEmpty()
-                    && Stream.of(Column.NAME, Column.PRODUCT, Column.ZONE)
-                            .noneMatch(column -> Objects.requireNonNullElse(header.findCell(cells, column), "")
-                                    .contains(","));
-        }
-
         private long parseCapacityKw(SheetHeader header, List<String> cells) {
             boolean inMw = header.has(Column.CAPACITY_MW);
             String cell = header.getCapacityCell(cells);
             try {
-                return SheetNumbers.parse(cell, decimalMark)
-                        .movePointRight(inMw ? MW_TO_KW_DIGITS : 0)
+                return SheetNumbers.removeFloatResidue(
+                                SheetNumbers.parse(cell, decimalMark).movePointRight(inMw ? MW_TO_KW_DIGITS : 0))
                         .longValueExact();
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException("capacity " + InputErrors.quote(cell) + " " + e.getMessage(), e);

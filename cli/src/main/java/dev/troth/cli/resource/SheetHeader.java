@@ -1,5 +1,6 @@
 package dev.troth.cli.resource;
 
+import dev.troth.protocol.json.InputErrors;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -98,27 +99,6 @@ final class SheetHeader {
         return index < cells.size() ? cells.get(index) : "";
     }
 
-    boolean hasSameKnownCells(List<String> cells, List<String> otherCells) {
-        return indexes.keySet().stream()
-                .allMatch(column -> Objects.equals(findCell(cells, column), findCell(otherCells, column)));
-    }
-
-    boolean isColumnAfter(Column column, int index) {
-        return indexes.getOrDefault(column, -1) > index;
-    }
-
-    String getNormalizedTitle(int index) {
-        return normalize(titles.get(index));
-    }
-
-    int getLastKnownIndex() {
-        return Collections.max(indexes.values());
-    }
-
-    int getCapacityIndex() {
-        return Objects.requireNonNull(indexes.get(getCapacityColumn()));
-    }
-
     String getCapacityCell(List<String> cells) {
         return Objects.requireNonNull(findCell(cells, getCapacityColumn()));
     }
@@ -136,7 +116,28 @@ final class SheetHeader {
         }
     }
 
-    int countTitledColumns() {
+    /** A row may omit its last cells, unless a comma between two digits may have shifted a known column. */
+    void requireNoSplitNumber(List<String> cells) {
+        int lastIndex = Math.min(Collections.max(indexes.values()), cells.size() - 2);
+        for (int index = 0; index <= lastIndex && cells.size() < countTitledColumns(); index++) {
+            boolean mayBeNumeric = Column.find(titles.get(index))
+                    .map(getCapacityColumn()::equals)
+                    .orElse(true);
+            // A cell that has a comma was quoted.
+            if (mayBeNumeric
+                    && cells.get(index).matches("[^,]*[0-9]")
+                    && cells.get(index + 1).matches("[0-9][^,]*")) {
+                throw new IllegalArgumentException(("has %d of the header's %d cells, so %s could be one number;"
+                                + " quote it, or add the missing cells")
+                        .formatted(
+                                cells.size(),
+                                countTitledColumns(),
+                                InputErrors.quote(cells.get(index) + "," + cells.get(index + 1))));
+            }
+        }
+    }
+
+    private int countTitledColumns() {
         int count = titles.size();
         while (titles.get(count - 1).isEmpty()) {
             count--;

@@ -1,6 +1,7 @@
 package dev.troth.cli.resource;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class SheetNumbers {
     private static final Pattern POINT_FORM = compileForm("\\.", ",");
     private static final Pattern COMMA_FORM = compileForm(",", "\\.");
+
+    /** Nobody types this many decimals of a kW. */
+    private static final int MIN_RESIDUE_SCALE = 7;
+
+    /** The precision of a 32-bit float. */
+    private static final BigDecimal MAX_RELATIVE_RESIDUE = new BigDecimal("1.2e-7");
 
     private SheetNumbers() {}
 
@@ -31,6 +38,14 @@ final class SheetNumbers {
                         .stripTrailingZeros())
                 .distinct()
                 .toList();
+    }
+
+    /** Rounds {@code kw} if only binary floating point keeps it from a whole number, as in 1200.0000000000002. */
+    static BigDecimal removeFloatResidue(BigDecimal kw) {
+        BigDecimal rounded = kw.setScale(0, RoundingMode.HALF_EVEN);
+        boolean isResidue = kw.scale() >= MIN_RESIDUE_SCALE
+                && kw.subtract(rounded).abs().compareTo(rounded.multiply(MAX_RELATIVE_RESIDUE)) <= 0;
+        return isResidue ? rounded : kw;
     }
 
     /** @throws IllegalArgumentException if {@code text} has no reading, or has two and {@code decimalMark} is null */

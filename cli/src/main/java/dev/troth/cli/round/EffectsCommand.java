@@ -42,11 +42,20 @@ public final class EffectsCommand extends ClientCommand {
 
     @Override
     protected int execute(TrothClient client) {
+        try (var hint = new ResumeHint(getErr(), cursor)) {
+            printFeed(client, hint);
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private void printFeed(TrothClient client, ResumeHint hint) {
         var request = ListEffectsRequest.newBuilder()
                 .setResource(resource == null ? "" : resolveId(resource))
                 .setWaitMillis(follow ? FOLLOW_WAIT.toMillis() : 0);
         String nextCursor = cursor;
         do {
+            // After a write error the loop ends, because nextCursor would skip the entries that were not printed.
+            hint.setCursor(nextCursor);
             ListEffectsResponse page =
                     await(client.listEffects(request.setAfter(nextCursor).build()));
             for (Effect effect : page.getEffectsList()) {
@@ -58,9 +67,6 @@ public final class EffectsCommand extends ClientCommand {
             }
             nextCursor = page.getNextCursor();
         } while (!getOut().checkError() && (follow || !nextCursor.equals(request.getAfter())));
-        // After a write error, nextCursor would skip the entries that were not printed.
-        getErr().println("Resume with --after=" + Text.sanitize(request.getAfter()));
-        return ExitStatus.SUCCESS;
     }
 
     private static String describe(EffectNotice notice) {

@@ -73,19 +73,19 @@ public final class UpdatesCommand extends ClientCommand {
     protected int execute(TrothClient client) {
         requireKnownHome(client);
         RoundFeed feed = new RoundFeed(client, createRequest());
-        String printedCursor = cursor;
-        boolean hasMore = true;
-        while (hasMore || follow) {
-            hasMore = feed.poll(
-                    follow ? FOLLOW_WAIT : Duration.ZERO,
-                    update -> print(update, out -> out.println(describe(update))));
-            // After a write error, the feed's cursor would skip the updates that were not printed.
-            if (getOut().checkError()) {
-                break;
+        try (var hint = new ResumeHint(getErr(), cursor)) {
+            boolean hasMore = true;
+            while (hasMore || follow) {
+                hasMore = feed.poll(
+                        follow ? FOLLOW_WAIT : Duration.ZERO,
+                        update -> print(update, out -> out.println(describe(update))));
+                // After a write error, the feed's cursor would skip the updates that were not printed.
+                if (getOut().checkError()) {
+                    break;
+                }
+                hint.setCursor(feed.getCursor());
             }
-            printedCursor = feed.getCursor();
         }
-        getErr().println("Resume with --after=" + Text.sanitize(printedCursor));
         return ExitStatus.SUCCESS;
     }
 

@@ -18,6 +18,7 @@ class EmptyValuesTest {
                 OPEN + "--grace 0s|'--grace': expected at least 1ms",
                 OPEN + "--product=|'--product': expected a name",
                 "resource put org-01:battery --product=|'--product': expected a name",
+                "resource put org-01:battery --zone=|'--zone': expected a name",
                 "resource put org-01:battery --agent ,,|--agent=',,' has no items",
                 "token create org-01:agent --role agent --subject=|'--subject': expected a name",
                 "updates --home=|'--home': expected a name",

@@ -2,7 +2,6 @@ package dev.troth.cli.resource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
@@ -11,7 +10,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,39 +138,10 @@ class ResourceSheetTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "name,capacity_kw,notes\na,40,000",
-                "name,capacity_kw,energy_kwh\na,40,000\nb,1000,4000",
-                "name,capacity_kw,energy_kwh\na,40,500\nb,1000,4000\nc,2,050",
-                "name,capacity_kw,energy_kwh\na,40,500\nb,1000,4000\nc,7",
-                "name,capacity_kw,energy_kwh\na,40,500\nb,1000,4000\nc,\"1,000.0\",7",
-                "name,capacity_kw,energy_kwh,notes\na,40,500,900\nb,1000,4000,",
-                "name,capacity_kw,energy_kwh,notes\na,40,500,900\nb,1000,4000,new",
-                "name,capacity_kw,zone\na,40,500\nb,900,1234",
-                "name,capacity_kw,zone,notes\r\na,1,250,500\r\n",
-                "name,capacity_kw,notes\na,40,500.00",
-                "name,capacity_kw,site,notes\na,1,200.5",
-                "name,capacity_kw,site,notes\na,40,000 kW",
-                "name,capacity_kw,site,notes\na,40,000 kWp",
-                "name,capacity_kw,site,notes\na,40,000kVA",
-                "name,capacity_kw,site,notes\na,40,000*",
-                "name,capacity_kw,site,notes\na,40,000 (est.)",
-                "name,capacity_kw,organization,zone,agents\na,1,200,000,org-02",
-                "name,capacity_kw,site,notes\na,1,50,000",
-                "name,capacity_mw,site,notes\na,1,5 MW",
-                "name,capacity_mw,zone\na,1,5\nb,2,north",
-                "name,capacity_kw,organization,notes\na,40,000,org-02",
-                "name,energy_kwh,capacity_kw,notes\na,80,000,5000"
-            })
-    void refusesAnUnquotedNumberInARowThatOmitsItsLastCell(String text) {
-        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "one number or two cells");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
                 "name,capacity_kw,zone\na,40,\"101\"",
                 "name,capacity_kw,zone\na, 40, 101",
                 "name,capacity_kw,zone\na,40,7",
+                "name,capacity_kw,zone\nbattery-7,40",
                 "name;capacity_kw;zone\na;40;101",
                 "name,bus,capacity_kw\na,101,40",
                 "name,zone,capacity_kw,bus\na,1,40,7",
@@ -181,60 +150,6 @@ class ResourceSheetTest {
             })
     void readsAdjacentNumbersThatHaveOneReading(String text) {
         assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(40L);
-    }
-
-    @Test
-    void suggestsTheDecimalMarkOnlyIfItRemovesTheSecondReading() {
-        String text = "name,capacity_mw,zone\na,40,1";
-        assertThatThrownBy(() -> parse(text, null)).hasMessageContaining("--decimal-mark '.'");
-        assertThat(parse(text, '.').rows()).containsExactly(new ResourceRow("a", 40_000, null, "1", null));
-
-        assertThatThrownBy(() -> parse("name,capacity_kw,zone\na,40,101", null))
-                .hasMessageContaining("one number or two cells")
-                .hasMessageNotContaining("--decimal-mark");
-    }
-
-    @Test
-    void readsCompleteRowsWithANumberAfterTheCapacity() {
-        String text = "name,capacity_kw,energy_kwh\na,250,500\nb,1000,4000\n\n";
-
-        assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(250L, 1000L);
-        assertThat(parse(text, null).notes()).anyMatch(note -> note.contains("250,500"));
-        assertThat(parse(text, '.')).isEqualTo(parse(text, null));
-    }
-
-    /** Expected failure: the last row was typed for 40,500 kW, without its last cell. */
-    @Test
-    @Tag("known-issue")
-    void readsTheFirstGroupOfATypedNumberInAFileWithoutSeparators() {
-        String text = "name,capacity_kw,energy_kwh\nb,1000,4000\nc,40,500";
-
-        assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(1000L, 40L);
-    }
-
-    /** Expected failure: the last row was typed for 1,5 MW, without its last cell. */
-    @Test
-    @Tag("known-issue")
-    void readsTheIntegerPartOfATypedNumberInAFileWithDecimalPoints() {
-        String text = "name,capacity_mw,notes\nb,2.5,2 units\nc,1,5 approx";
-
-        assertThat(parse(text, null).rows()).extracting(ResourceRow::capacityKw).containsExactly(2500L, 1000L);
-    }
-
-    /** Expected failure: the row was typed for 1,5 hours, without its zone. */
-    @Test
-    @Tag("known-issue")
-    void readsTheDecimalsOfAnIgnoredColumnAsANumericZone() {
-        assertThat(parse("name,capacity_kw,hours,zone\na,400,1,5", null).rows())
-                .containsExactly(new ResourceRow("a", 400, null, "5", null));
-    }
-
-    @Test
-    void needsTheDecimalMarkForCompleteRowsInMw() {
-        String text = "name,capacity_mw,energy_mwh\na,250,500\nb,1000,4000";
-
-        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "--decimal-mark '.'");
-        assertThat(parse(text, '.').rows()).extracting(ResourceRow::capacityKw).containsExactly(250_000L, 1_000_000L);
     }
 
     @ParameterizedTest
@@ -258,44 +173,6 @@ class ResourceSheetTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "name,capacity_kw,notes\na,40,000 kW peak",
-                "name,capacity_kw,notes\na,40,500 approx",
-                "name,capacity_kw,notes\na,40,000+",
-                "name,capacity_kw,notes\na,40, 000",
-                "name,capacity_kw,notes\na,40,000-45000",
-                "name,capacity_kw,notes\na,40,000 kWh",
-                "name,capacity_kw,notes\na,40,5 kWp",
-                "name,capacity_mw,notes\na,1,5 MWp",
-                "name,capacity_mw,notes\na,1,5*",
-                "name,capacity_mw,notes\na,2,75 (est.)",
-                "name,capacity_mw,notes\na,1,5MVA",
-                "resource_id,capacity_kw,zone,organization\norg-02:a,40,000",
-                "name,capacity_kw,energy_kwh,zone,product,agents\na,40000,80,000,north,shed",
-                "name,capacity_kw,energy_kwh,zone,product\na,4000,80,500,north",
-                "name,capacity_kw,energy_kwh,year,zone,product\na,4000,80,500,2020,north\nb,4000,900,2021,north,shed",
-                "name,capacity_kw,hours,zone,product\na,4000,1,5,north\nb,4000,2,north,shed",
-                "name,capacity_kw,energy_kwh,organization,notes\na,40000,80,000,org-02",
-                "name,capacity_kw,hours,organization,notes\na,40000,1,5,org-02",
-                "name,price,capacity_kw,notes\na,$1,200,4000"
-            })
-    void refusesASplitNumberWithAnySuffixInAnyColumn(String text) {
-        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "one number or two cells");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "name,capacity_kw,notes\na,200,\"\nb,300,\"\n",
-                "name\tnotes\tcapacity_kw\r\na\t\"\t200\r\nb\t\"\t300",
-                "notes;name;capacity_kw\n\";a;200\nx;b;1\n\";c;300"
-            })
-    void refusesLiteralQuotesThatJoinRows(String text) {
-        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "has a quote that joins");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
                 "#Name,Capacity / kW,Zone?\na,250,north",
                 "name,capacity_kw,storage\na,250,500 kWh",
                 "name,capacity_kw,transformer\na,250,630 kVA\nb,4000,5 MVA",
@@ -305,7 +182,7 @@ class ResourceSheetTest {
                 "name,capacity_mw,since\na,0.25,1/5/2027\nb,3,1/5/2027\nc,3,01-Mar-27",
                 "name,capacity_kw,energy_kwh,zone\na,250,80,1",
                 "name,capacity_kw,energy_kwh,zone\na,250,80,101\nb,300,9000,102",
-                "name,capacity_kw,energy_kwh,hours,zone\na,250,1000,4,north\nb,300,1200,4",
+                "name,capacity_kw,energy_kwh,hours,zone\na,250,1000,4,north\nb,300,1200,4,",
                 "name,capacity_kw,zone,energy_kwh,notes\na,250,north,80,000",
                 "resource_id,capacity_kw,zone,organization\norg-02:a,250,101,org-02",
                 "name,capacity_kw,address\na,250,\"High St\nLondon,12345\"",
@@ -332,41 +209,50 @@ class ResourceSheetTest {
                 "name,capacity_kw,year,zone\na,4000,2019,1\nb,2500,2021,north",
                 "name,capacity_kw,Year built,units,zone\na,4000,2019,2,north\nb,2500,2021,n/a,south"
             })
-    void readsTwoCellsIfTheFileExcludesASplitNumber(String text) {
+    void readsACompleteRowAlikeWithEitherSeparator(String text) {
         assertThat(parse(text, null).rows())
                 .isEqualTo(parse(text.replace(',', ';'), null).rows());
     }
 
     @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "name,capacity_mw,energy_mwh/a,100,400|100000",
+                "name,capacity_kw,zone/a,40,101|40",
+                "name,capacity_mw,notes/a,1,5 units|1000",
+                "name,energy_kwh,capacity_kw,notes/a,80,500,7|500",
+                "name,capacity_kw,notes/a,200,\"see/b,300,below\"|200",
+                "name,capacity_kw/org-02:Total,7|7",
+                "name,capacity_mw/a,1.2000000000000002|1200",
+                "name,capacity_mw/a,99.9999999999986|100000",
+                "name,capacity_mw/a,1200.0999755859375|1200100",
+                "name;capacity_kw/a;299,99999999999994|300"
+            })
+    void readsACompleteRowAsItIsWritten(String rows, long expectedKw) {
+        assertThat(parse(rows.replace('/', '\n'), null).rows())
+                .extracting(ResourceRow::capacityKw)
+                .containsExactly(expectedKw);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.2005", "0.3333333333333333", "40000.0000005", "0.0000000000000001"})
+    void refusesAFractionOfAKwThatIsNoFloatResidue(String capacityMw) {
+        assertThatThrownBy(() -> parse("name,capacity_mw\na," + capacityMw, null))
+                .hasMessageContaining("whole number of kW");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
-                "name,capacity_kw,notes\na,40,500 approx\nb,4000,checked",
-                "name,capacity_kw,notes\na,40,500 min",
-                "name,capacity_kw,notes\na,40,500 kVA",
-                "name,capacity_kw,notes\na,40,500 kW",
-                "name,capacity_kw,address\na,40,500 kW Main St",
-                "name,capacity_kw,site,notes\na,1,50,000",
-                "name,capacity_mw,notes\na,1,5 MW",
-                "name,capacity_mw,notes\na,1,5 MWp\nb,2.5,2 units",
-                "name,capacity_mw,notes\na,1,5 megawatts\nb,2.5,2 units",
-                "name,capacity_mw,notes\na,1,5 (est.)\nb,2.5,2 units",
-                "name,capacity_mw,notes\na,1,5 approx\nb,2.5,checked",
-                "name,capacity_mw,notes\na,1,5 approx\nb,2.5,",
-                "name,capacity_mw,notes\na,1,5 approx\nb,2,5 approx",
-                "name,capacity_kw,kWh/year,zone\na,4000,2019,5\nb,2500,2021,north",
-                "name,capacity_kw,units,zone\na,4000,2,101\nb,2500,4,102"
+                "name,capacity_kw,zone,notes\r\na,1,250\r\n",
+                "name,capacity_kw,site,notes\na,1,200.5",
+                "name,capacity_kw,site,notes\na,40,000 kW",
+                "name,capacity_mw,site,notes\na,1,5 MW",
+                "name,price,capacity_kw,site,notes\na,$1,200,4000"
             })
-    void suggestsOnlyRemediesThatResolveTheAmbiguity(String text) {
-        Throwable error = catchThrowable(() -> parse(text, null));
-        boolean acceptsDecimalPoint = catchThrowable(() -> parse(text, '.')) == null;
-
-        assertThat(error).hasMessageContaining("one number or two cells");
-        assertThat(error.toString().contains("--decimal-mark")).isEqualTo(acceptsDecimalPoint);
-        List<ResourceRow> expected = parse(text.replace(',', ';'), null).rows();
-        String quotedText = text.replaceAll("[^,\n]+", "\"$0\"");
-        String capacityLastText = text.replaceAll("(?m)^(\\w+)(,[^,]+)(.*)", "$1$3$2");
-        assertThat(parse(quotedText, null).rows()).isEqualTo(expected);
-        assertThat(parse(capacityLastText, null).rows()).isEqualTo(expected);
+    void refusesAdjacentNumbersInARowThatOmitsItsLastCell(String text) {
+        assertThatThrownBy(() -> parse(text, null)).hasMessageContainingAll("row 2", "could be one number");
     }
 
     @Test

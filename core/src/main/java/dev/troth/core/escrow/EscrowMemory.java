@@ -82,10 +82,17 @@ final class EscrowMemory {
     /** Returns why {@code resource}, which is null if it is new, cannot have {@code newLimits}; or null. */
     @Nullable
     ApiError checkTerms(String resourceId, @Nullable ResourceActor resource, ResourceLimits newLimits) {
-        long addedBytes = resource == null
+        return checkResourceBytes("terms of resource " + resourceId + " need ", computeAddedBytes(resource, newLimits));
+    }
+
+    static long computeAddedBytes(@Nullable ResourceActor resource, ResourceLimits newLimits) {
+        return resource == null
                 ? estimateResourceBytes(newLimits, 0)
                 : estimateResourceBytes(newLimits, resource.getSubjectCount()) - resource.chargedBytes;
-        return checkResourceBytes("terms of resource " + resourceId + " need ", addedBytes);
+    }
+
+    long getFreeResourceBytes() {
+        return Math.max(0, limits.maxResourceBytes() - resourceBytes);
     }
 
     /** Returns why {@code subject} cannot add a pledge in {@code window}, or null. */

@@ -5,8 +5,10 @@ import static dev.troth.proto.Role.ROLE_ADMIN;
 
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourcePut;
@@ -36,9 +38,8 @@ final class ResourceCommands {
         }
         ResourceLimits current =
                 resource == null ? ResourceLimits.NONE : resource.getHoldings().getLimits();
-        boolean keepsCeiling = caller.getRole() != ROLE_ADMIN && block.rules().has(Feature.RESOURCE_CEILING);
-        ResourceLimits limits =
-                keepsCeiling ? new ResourceLimits(terms, current.ceiling()) : setCeiling(current, terms);
+        boolean keepsCeiling = keepsCeiling(caller, block.rules());
+        ResourceLimits limits = resolveLimits(current, terms, keepsCeiling);
         boolean isUnchanged = limits.equals(current);
         long version = resource == null ? 0 : resource.getVersion();
         // A put at the current version takes that version even if it changes nothing, so a delayed put cannot.
@@ -90,6 +91,25 @@ final class ResourceCommands {
                     .setRefusal(refusal));
         }
         return new Decision(event.build(), refusal);
+    }
+
+    CheckResourceResponse estimatePut(Caller caller, String resourceId, ResourceTerms terms, Rules rules) {
+        ResourceActor resource = resources.find(resourceId);
+        ResourceLimits current =
+                resource == null ? ResourceLimits.NONE : resource.getHoldings().getLimits();
+        ResourceLimits limits = resolveLimits(current, terms, keepsCeiling(caller, rules));
+        return CheckResourceResponse.newBuilder()
+                .setAddedBytes(Math.max(0, EscrowMemory.computeAddedBytes(resource, limits)))
+                .setFreeBytes(resources.getMemory().getFreeResourceBytes())
+                .build();
+    }
+
+    private static boolean keepsCeiling(Caller caller, Rules rules) {
+        return caller.getRole() != ROLE_ADMIN && rules.has(Feature.RESOURCE_CEILING);
+    }
+
+    private static ResourceLimits resolveLimits(ResourceLimits current, ResourceTerms terms, boolean keepsCeiling) {
+        return keepsCeiling ? new ResourceLimits(terms, current.ceiling()) : setCeiling(current, terms);
     }
 
     private @Nullable ApiError checkHoldings(

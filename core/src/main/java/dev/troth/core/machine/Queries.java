@@ -11,6 +11,7 @@ import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
@@ -42,6 +43,16 @@ final class Queries implements StateQueries {
                                 Identifiers.join(actors.organizationId, name),
                                 machine.getTimeMillis(),
                                 machine.getRules()));
+    }
+
+    @Override
+    public CheckResourceResponse estimatePutResource(Caller caller, PutResourceRequest request) {
+        Actors actors = machine.getActors();
+        return actors.escrow.estimatePutResource(
+                caller,
+                Identifiers.join(actors.organizationId, request.getName()),
+                request.getTerms(),
+                machine.getRules());
     }
 
     @Override

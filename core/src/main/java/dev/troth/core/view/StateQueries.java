@@ -2,6 +2,7 @@ package dev.troth.core.view;
 
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
@@ -20,6 +21,9 @@ public interface StateQueries {
     /** Returns why the put would be refused now, or null. The request must be valid, and its terms canonical. */
     @Nullable
     ApiError checkPutResource(Caller caller, PutResourceRequest request);
+
+    /** Returns the memory that a valid put would add, and what the limit on resources leaves. */
+    CheckResourceResponse estimatePutResource(Caller caller, PutResourceRequest request);
 
     /** Returns whether a valid command could add a pledge, a round or a resource, or enlarge a resource. */
     boolean mayAddMemory(Command command);

@@ -27,7 +27,6 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -83,7 +82,8 @@ final class StateReads {
                 });
     }
 
-    CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
+    CompletableFuture<CheckResourceResponse> checkResource(
+            Caller caller, PutResourceRequest request, long freeHeapBytes) {
         ApiError invalid = Validation.validateCommand(
                 Command.newBuilder().setPutResource(request).build(), replica.getOrganizationId());
         if (invalid != null) {
@@ -94,12 +94,19 @@ final class StateReads {
                 .setTerms(Defaults.apply(request.getTerms()))
                 .setIfVersion(request.getIfVersion())
                 .build();
-        return replica.read(false, queries -> Optional.ofNullable(queries.checkPutResource(caller, canonical)))
-                .thenApply(refusal -> {
-                    if (refusal.isPresent()) {
-                        throw new ApiException(refusal.get());
+        record Check(@Nullable ApiError refusal, CheckResourceResponse estimate) {}
+        return replica.read(
+                        false,
+                        queries -> new Check(
+                                queries.checkPutResource(caller, canonical),
+                                queries.estimatePutResource(caller, canonical)))
+                .thenApply(check -> {
+                    if (check.refusal() != null) {
+                        throw new ApiException(check.refusal());
                     }
-                    return CheckResourceResponse.getDefaultInstance();
+                    return check.estimate().toBuilder()
+                            .setFreeBytes(Math.min(check.estimate().getFreeBytes(), freeHeapBytes))
+                            .build();
                 });
     }
 

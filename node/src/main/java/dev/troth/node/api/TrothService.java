@@ -178,7 +178,10 @@ public final class TrothService {
     public CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
         long costBytes = REQUEST_COST + request.getSerializedSize();
         return access.runRead(
-                caller, Permission.USE_RESOURCES, costBytes, () -> stateReads.checkResource(caller, request));
+                caller,
+                Permission.USE_RESOURCES,
+                costBytes,
+                () -> stateReads.checkResource(caller, request, heap.getFreeBytes()));
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {

@@ -32,6 +32,10 @@ public final class HeapBudget {
         return chargedBytes >= maxChargedBytes;
     }
 
+    public long getFreeBytes() {
+        return Math.max(0, maxChargedBytes - chargedBytes);
+    }
+
     public long getMaxChargedBytes() {
         return maxChargedBytes;
     }
