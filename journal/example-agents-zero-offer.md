@@ -1,11 +1,23 @@
-# The example agents keep a pledge whose offer falls to 0
+# The example agents kept a pledge whose offer fell to 0
 
 **Found by** a model that tested the [agents' fixes](example-agents-late-terms-change.md). After a capacity of 0 or a change of product, each agent's pledge
-stayed `ACCEPTED`. After a change of product it committed, and the agent discharged.
+stayed `ACCEPTED`. After a change of product it committed, and the agent discharged. Both also scheduled an effect whose pledge they could not verify.
 
-**Cause.** Both agents compute the offer again, but send no request for an offer of 0. They should withdraw the accepted pledge.
+**Fix.** An offer of 0 withdraws the pledge. The resource's `holders` show whether there is one, so this also works after a restart, and other skipped rounds cost no read.
+A change can come too late for a withdrawal, so the agents also decline an effect whose pledge had another product than the battery has now.
 
-**Fix.** The bug is open. No fix was attempted, because there was no time to test one.
+An agent must pledge again when the offer rises, but not after an operator's withdrawal, and a pledge does not say who withdrew it.
 
-**Test.** `AgentResourceTermsTest.keepsAPledgeWhoseOfferFallsToZero` has the tag `known-issue`, and passes while the Java agent sends no withdrawal after a
-capacity of 0. A change of product takes the same branch. The Python agent has no test for this bug.
+| Option | Verdict |
+| --- | --- |
+| Infer it from `other_product`, as before | That flag dates from the submission, so it misses every later change |
+| Remember it in memory | A restart loses the round |
+| Bind the next revision's name with a pledge that must be refused | A pledge of another product is not refused |
+| **An empty file, written before the withdrawal** | Chosen. If it is lost, the agent stays out of that round, which is the safe error |
+
+An unverifiable effect is declined. Skipping it would leave the round counting on power that never comes, and retrying would [block later effects](example-agents-stop.md).
+The Java agent took any `INTERNAL` error for a failed verification. That must not cause a decline, so the SDK now has `InvalidReceiptException`.
+
+**Tests.** `ExampleAgentTest.withdrawsAPledgeWhoseOfferFallsToZeroAndPledgesAgain`, `AgentRecoveryTest`, and the two `test_declines_*_effect*` cases of `test_example_agent.py`.
+
+**Cost.** One more read of the resource for each effect, and one file for each withdrawal.

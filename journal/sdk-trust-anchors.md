@@ -1,70 +1,55 @@
-# Whom the Java SDK trusts
+# Whom a client trusts
 
-**Found by** models that reviewed the journal. They read three faults: any CA of a combined `ca.pem` is trusted for any
-host, receipt keys come by default from the replica that is checked, and a removed replica's certificate stays valid.
+**Problem.** Models that reviewed the journal read three faults: any CA of a combined `ca.pem` was trusted, receipt keys came by
+default from the replica that was checked, and a removed replica's certificate stayed valid, so it kept receiving tokens. The federation
+file lists the initial URLs, so after a replacement that replica is often the first that a client tries.
 
-**Cause.** The client did not know its organization, and does not know that organization's current members.
+## Keys and CAs: the federation file is required
 
-**Other organizations' CAs** are ignored if a federation file identifies the organization. Without one, the CA file is the client's only
-statement of whom to trust. An installation's `ca.pem` has one organization's CAs; only a development cluster's has all.
+Release 0.3.0 kept clients without the file working, and took the keys on which two URLs agreed. That needed about 200 lines, and still failed:
 
-**Receipt keys.** `FederationFetch` asks every URL, and takes the first keys that two report. Falling back to one replica when the others
-are silent would keep a client with one reachable replica working, but also the forgery, so a client with three or more URLs gets an unknown result. A client
-with one URL has no second source.
-
-**A removed replica's certificate** is still trusted. I considered three designs, and built none:
-
-| Design | Why it fails |
+| Attempt | Why it failed |
 | --- | --- |
-| Accept only the members of the federation file | The file has epoch 0, so this rejects every replacement and accepts the removed replica |
-| Require the certified key history from the server | The removed replica presents the history up to its removal, which is valid |
-| Ask the other URLs for the present members | That request carries the token, and the client cannot know which URL is safe to ask first |
+| Two URLs must agree | A client with one URL has no second source. With two, an honest replica beside a dead one looks like a liar beside a dead one |
+| Confirm at a member that the first replica names | A liar names addresses at which nothing answers, as an honest replica behind a tunnel does |
+| Find the client's own CA | URLs, CA certificates and a token do not say which it is |
 
-To a new client, a removed replica is identical to the same replica before its removal. A fix needs credentials that expire soon, or an
-unauthenticated membership request to a majority, which the released replicas do not serve. Replacing the CA ends the trust.
+So the builder requires the file, and an organization of it. The price is an upgrade step, and a new file for each newly admitted home.
 
-**Tests.** `ResponseValidationTest`, and `TrustKnownIssueTest` for the removed replica.
+## Removed replicas: a majority attests the key epoch
 
-**Cost.** Without `setFederation`, one request to each URL for each new home, and two URLs must answer.
+To a new client, a removed replica is identical to the same replica before its removal. Only a recent statement of the others separates them.
 
-## Replicas that disagree or fail
+| Design | Verdict |
+| --- | --- |
+| Accept only the federation file's members | Rejects every replacement, and accepts the removed replica |
+| Require the certified key history | The removed replica presents the history up to its removal |
+| Require a recent block certificate | An idle group makes no blocks, and one without a leader cannot. `replica status` is needed most then |
+| Members sign timestamps in their heartbeats | No round trip inside the group, but a device with a wrong clock is locked out, or accepts an old proof |
+| Short-lived TLS certificates | The CA's key is offline |
+| The client asks a majority itself | A client that reaches one URL stops working |
+| **One replica collects a majority's signatures of the client's nonce** | Chosen. It needs no clock, leader or recovered log. The client asks the others itself only as a fallback |
 
-A model that tested this fix found two ways in which honest replicas give an unknown result.
+**The proof is about the key set, not about the server.** My first design bound it to the connection. Then a replica that is cut off from its group could not even be
+asked for its status, and each failover and each probe would cost two more round trips. Now any replica supplies the proof, the client derives the former members from
+it, and compares them with the subject of each call's TLS certificate. A removed replica that relays a fresh proof delivers the evidence of its own removal.
 
-**Different addresses.** A replica corrects a malformed logged address from its own federation file, so two can report the same keys
-with different addresses. This came from reading the code. The comparison now ignores addresses, at no cost.
-`ResponseValidationTest.takesKeysFromReplicasThatReportDifferentAddresses` fails without that.
+**It is a deny list.** An allow list would refuse a proxy that terminates TLS, and a new replica before its admission.
 
-**Two URLs, one of them down.** On real replicas, an accepted pledge was reported as unknown after the timeout. Release 0.2.0
-served that client. Asking a third URL that the remaining replica names would let it name itself.
+**It expires after 30 s.** Keeping an expired proof while no majority answers would let a removed replica that blocks the others keep its clients for ever. The cost is
+that a stale read, or a status, at a replica of a minority fails by default. `declare-disk-intact` and `bootstrap` skip the check, because their
+caller holds that replica's keys. `replica status` sends a placeholder, which a recovering replica answers with its wait reason.
 
-Two URLs cannot tolerate both a crash and a lie: an honest replica beside a dead one looks the same as a lying one beside a dead one. The fault
-model promises the first. So if the second URL fails, or is silent for 5 s plus the failover timeout, the first one's keys are used provisionally. They
-never replace confirmed keys. Each use asks both URLs again in the background, and a disagreement discards them. The cost is that this client trusts one
-replica while the other is down, as one with one URL always does. The tests are `takesKeysFromOneOfTwoUrlsUntilTheOtherContradictsThem`,
-`takesKeysFromOneOfTwoUrlsBeforeTheTimeoutWhileTheOtherIsPaused` and `takesNoKeysFromOneOfThreeUrls`; the first two fail without the fix.
+**Release 0.3.0 serves no proof,** and a removed replica can claim to run it. An earlier entry concluded from this that no fix was possible. Refusing such servers would
+break the documented order of upgrades, in which the command comes first, and every client after a return to 0.3.0. Instead `UNIMPLEMENTED` counts as the attestation of
+the one member that the TLS certificate names. A downgrade then needs a majority's keys, as a forged proof does, and one old and one new member suffice while the third restarts.
+Counting any certificate of the CA would also serve an old group that has replaced most of its initial members. But then two replicas that were removed in different epochs would be a majority.
 
-## Why a client without a federation file cannot do better
+**What remains.** A majority of an old epoch can attest it to a client that has seen no later one: members that were removed while down, that run 0.3.0, or whose keys
+are stolen. The client receives the same bytes as before the removals, so [only another root of trust](forgery-with-a-majority-of-keys.md) helps: replace the CA.
+`curl`, Prometheus and the console's browser check only the CA. So do the `troth cluster` commands, whose replicas share a directory with the admin token.
 
-Nothing was built for these two, for the following reasons. The Python client and the command always have the file.
+**Load.** The request takes no token, and costs each member one signature. A replica forwards at most 1,024 in 500 ms. Beyond that it answers with its own
+attestation, and the client combines several. Refusing instead would let an anonymous flood lock every client out.
 
-- **Keys from one replica.** The client's settings are URLs, CA certificates and a token. No CA signs a receipt key, so a replica can invent a federation
-  and sign everything in it, and the client sees what it would see in an honest federation with those keys. New replicas could countersign the keys with their
-  TLS keys, but a liar would claim to run 0.2.0, which the client must accept. A second source would have to be [discovered](#discovering-a-second-replica).
-- **Several organizations' CAs.** Those settings do not say which CA is the client's own. If another organization's server answers at its URLs, the client
-  sees what a client of that organization sees. The only alternative is to refuse a development cluster's `ca.pem`, which both releases accept.
-
-## Discovering a second replica
-
-I worked through two more designs against the code, and built neither, because each stops a documented client from working.
-
-**Confirm the keys at a member that the first replica names.** A replica cannot pass itself off as that member if the client compares the subjects of the two TLS
-certificates, and it cannot claim to be alone, because a key set has at least 3 members. But it can name addresses at which nothing answers. An honest replica
-gives the same response if a tunnel or firewall exposes only its own URL, or once the other initial members have been replaced. The client cannot tell
-these apart. If it accepts, the liar succeeds; if it refuses, every pledge of that honest client is unknown, although release 0.2.0 documents this default as trusting
-"the replica that answers". The same holds for the third member of a client with two URLs.
-
-**Ask the other URLs whether a server is still a member.** Take a client whose URLs are A, B and C, of which only C answers. In one execution C is a member, and
-the client's links to A and B are down. In another, C was removed, and replays what it sent in the first. The client receives the same bytes in both, so it
-either trusts the removed replica or gives up failover to one reachable member. Only proof of recent membership separates them, such as a majority's
-signatures over the client's nonce. The released replicas serve none, and a removed replica would claim to run such a release.
+**Tests.** `TrustTest`, `test_membership.py`, and `RemovedReplicaTest` on real replicas.

@@ -1,6 +1,7 @@
 import static dev.troth.client.TrothClient.await;
 
 import dev.troth.client.EffectFeed;
+import dev.troth.client.InvalidReceiptException;
 import dev.troth.client.RoundFeed;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.CapacityStep;
@@ -15,9 +16,7 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
-import dev.troth.proto.Member;
 import dev.troth.proto.NoticeReason;
-import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
@@ -39,6 +38,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Offers a battery to every open round as a shared pledge, and acts on its effects and notices. It can be killed and
- * restarted at any moment: pledge names derive from the round, and the effect feed resumes at a stored cursor.
+ * restarted at any moment: pledge names derive from the round, and the effect feed resumes at a stored cursor. The
+ * directory CURSOR_FILE.withdrawals has an empty file for each pledge that the agent itself has withdrawn.
  *
  * <p>Arguments: FEDERATION_FILE RESOURCE_ID CURSOR_FILE. The agent's token is in TROTH_TOKEN.
  */
@@ -76,19 +77,14 @@ public final class BatteryAgent {
             System.exit(2);
         }
         Federation federation = Json.readFile(Path.of(args[0]), Federation.newBuilder()).build();
-        Organization owner = federation.getOrganizationsList().stream()
-                .filter(organization -> organization.getId().equals(Identifiers.getOrganizationId(args[1])))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(args[0] + " does not list the owner of " + args[1]));
         var builder = TrothClient.newBuilder()
-                .setUrls(owner.getKeySet().getMembersList().stream().map(Member::getUrl).toList())
-                .setCaCertificate(owner.getCaCertificate())
-                .setToken(token)
-                .setFederation(federation);
+                .setFederation(federation)
+                .setOrganization(Identifiers.getOrganizationId(args[1]))
+                .setToken(token);
         try (TrothClient client = builder.build();
                 TrothClient pledgeClient = builder.setTimeout(PLEDGE_TIMEOUT).build()) {
             Resource battery = fetchResource(client, args[1]);
-            Thread.startVirtualThread(new Pledger(pledgeClient, battery)::run);
+            Thread.startVirtualThread(new Pledger(pledgeClient, battery, Path.of(args[2] + ".withdrawals"))::run);
             new Dispatcher(client, battery.getId(), Path.of(args[2])).run();
         } catch (ApiException e) {
             System.err.println("BatteryAgent: " + e.getMessage());
@@ -168,6 +164,7 @@ public final class BatteryAgent {
         private static final int MAX_LISTED_HOLDERS = 1_000;
 
         private final TrothClient client;
+        private final Path withdrawalDirectory;
         private final Map<String, Executor> executorsByHome = new ConcurrentHashMap<>();
         private final Set<String> openRoundIds = ConcurrentHashMap.newKeySet();
         private final Map<String, Queue<Attempt>> attemptsByHome = new ConcurrentHashMap<>();
@@ -175,8 +172,9 @@ public final class BatteryAgent {
         private volatile Resource battery;
         private long nextPriority;
 
-        Pledger(TrothClient client, Resource battery) {
+        Pledger(TrothClient client, Resource battery, Path withdrawalDirectory) {
             this.client = client;
+            this.withdrawalDirectory = withdrawalDirectory;
             this.battery = battery;
         }
 
@@ -232,7 +230,8 @@ public final class BatteryAgent {
                 openRoundIds.remove(round.getId());
             } else if (openRoundIds.add(round.getId())) {
                 var attempt = new Attempt(0, nextPriority--, round);
-                if (round.getTerms().getProduct().equals(battery.getTerms().getProduct())) {
+                if (round.getTerms().getProduct().equals(battery.getTerms().getProduct())
+                        || mayHavePledge(battery, round)) {
                     enqueuePledge(attempt);
                 } else { // If the cached product is stale, checkOffers enqueues the round after this page.
                     recordOffer(attempt, 0, battery);
@@ -286,14 +285,16 @@ public final class BatteryAgent {
             try {
                 resource = fetchResource(client, battery.getId());
                 offerKw = selectOfferKw(resource, round);
-                if (offerKw > 0) {
-                    Pledge pledge = submitOffer(round, offerKw);
-                    if (pledge.getOtherProduct()) { // The product changed between the read and the pledge.
-                        pledge = await(client.withdrawPledge(WithdrawPledgeRequest.newBuilder()
-                                .setRoundId(round.getId())
-                                .setName(Identifiers.getName(pledge.getId()))
-                                .build()));
-                        offerKw = 0;
+                Pledge pledge = offerKw > 0 ? submitOffer(round, offerKw) : null;
+                if (pledge != null && pledge.getOtherProduct()) { // The product changed between the read and the pledge.
+                    offerKw = 0;
+                } else if (offerKw == 0 && mayHavePledge(resource, round)) {
+                    pledge = findLastAdmitted(listRevisions(round));
+                }
+                if (pledge != null) {
+                    boolean isAccepted = pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+                    if (offerKw == 0 && isAccepted && !pledge.getChangePending()) {
+                        pledge = withdrawPledge(pledge);
                     }
                     System.out.println(round.getId() + ": " + pledge.getStatus());
                     if (pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_PENDING || pledge.getChangePending()) {
@@ -311,6 +312,28 @@ public final class BatteryAgent {
                 recordOffer(attempt, offerKw, resource);
             }
             return true;
+        }
+
+        private static boolean mayHavePledge(Resource resource, RoundUpdate round) {
+            return resource.getHoldersCount() >= MAX_LISTED_HOLDERS
+                    || resource.getHoldersList().stream().anyMatch(holder -> holder.getRoundId().equals(round.getId()));
+        }
+
+        private Pledge withdrawPledge(Pledge pledge) {
+            try {
+                Files.createDirectories(withdrawalDirectory);
+                Files.writeString(getWithdrawalFile(pledge), "");
+            } catch (IOException e) {
+                System.err.println("the withdrawal of " + pledge.getId() + " is final, because it cannot be recorded: " + e);
+            }
+            return await(client.withdrawPledge(WithdrawPledgeRequest.newBuilder()
+                    .setRoundId(pledge.getRoundId())
+                    .setName(Identifiers.getName(pledge.getId()))
+                    .build()));
+        }
+
+        private Path getWithdrawalFile(Pledge pledge) {
+            return withdrawalDirectory.resolve(Identifiers.getName(pledge.getId()));
         }
 
         /** A truncated {@code holders} can omit locks, so the agent then first submits the offer without energy limits. */
@@ -349,17 +372,13 @@ public final class BatteryAgent {
 
         /** Reads the earlier revisions, which a restart forgets, and submits the next if {@code offerKw} differs. */
         private Pledge revisePledge(RoundUpdate round, long offerKw) {
-            Pledge last = null;
-            Pledge lastAdmitted = null;
-            int revision = 0;
-            for (Pledge pledge; (pledge = findPledge(round, revision)) != null; revision++) {
-                last = pledge;
-                if (pledge.getStatus() != PledgeStatus.PLEDGE_STATUS_REFUSED) {
-                    // The agent withdraws only a pledge of another product. An operator's withdrawal is final.
-                    boolean isOwnWithdrawal =
-                            pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN && pledge.getOtherProduct();
-                    lastAdmitted = isOwnWithdrawal ? null : pledge;
-                }
+            List<Pledge> revisions = listRevisions(round);
+            Pledge last = revisions.isEmpty() ? null : revisions.getLast();
+            Pledge lastAdmitted = findLastAdmitted(revisions);
+            if (lastAdmitted != null
+                    && lastAdmitted.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN
+                    && Files.exists(getWithdrawalFile(lastAdmitted))) {
+                lastAdmitted = null; // Only an operator's withdrawal is final.
             }
             if (lastAdmitted != null
                     && (lastAdmitted.getStatus() != PledgeStatus.PLEDGE_STATUS_ACCEPTED
@@ -371,7 +390,23 @@ public final class BatteryAgent {
                 return last;
             }
             String replacedId = lastAdmitted == null ? "" : lastAdmitted.getId();
-            return await(client.submitPledge(prepareRequest(round, offerKw, revision, replacedId)));
+            return await(client.submitPledge(prepareRequest(round, offerKw, revisions.size(), replacedId)));
+        }
+
+        private List<Pledge> listRevisions(RoundUpdate round) {
+            List<Pledge> revisions = new ArrayList<>();
+            for (Pledge pledge; (pledge = findPledge(round, revisions.size())) != null; ) {
+                revisions.add(pledge);
+            }
+            return revisions;
+        }
+
+        /** Returns null if every revision was refused. */
+        private static Pledge findLastAdmitted(List<Pledge> revisions) {
+            return revisions.reversed().stream()
+                    .filter(pledge -> pledge.getStatus() != PledgeStatus.PLEDGE_STATUS_REFUSED)
+                    .findFirst()
+                    .orElse(null);
         }
 
         /** Returns null if {@code revision} does not exist. */
@@ -443,8 +478,22 @@ public final class BatteryAgent {
                 declineIfUnanswered(effect);
                 return;
             }
-            if (hasLostCondition(effect)) {
+            Pledge pledge;
+            try {
+                pledge = fetchPledge(effect);
+            } catch (InvalidReceiptException e) {
+                System.err.println("effect " + effect.getId() + ": its pledge cannot be verified: " + e.getMessage());
+                rejectEffect(effect, "the agent cannot verify the pledge");
+                return;
+            }
+            // An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later.
+            if (pledge.getConditionLost()) {
                 return; // Its notice follows in the feed, and onNotice declines it.
+            }
+            if (!pledge.getProduct().isEmpty()
+                    && !pledge.getProduct().equals(fetchResource(client, resourceId).getTerms().getProduct())) {
+                rejectEffect(effect, "the resource's product has changed since the pledge");
+                return;
             }
             try {
                 sendResponse(effect.getId(), EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED, "");
@@ -475,19 +524,14 @@ public final class BatteryAgent {
             return await(client.getPledge(GetPledgeRequest.newBuilder()
                     .setRoundId(effect.getRoundId())
                     .setName(Identifiers.getName(effect.getId()))
+                    .setWithProduct(true)
                     .build()));
         }
 
-        /** An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later. */
-        private boolean hasLostCondition(Effect effect) {
-            try {
-                return fetchPledge(effect).getConditionLost();
-            } catch (ApiException e) {
-                if (e.getError().getRetryable() || e.getError().getCode() != ErrorCode.ERROR_CODE_INTERNAL) {
-                    throw e;
-                }
-                return false; // The pledge cannot be verified, so only a notice cancels the effect.
-            }
+        /** An earlier run may have scheduled it. The decline tells the round not to count on it. */
+        private void rejectEffect(Effect effect, String reason) {
+            cancelDischarge(effect.getId());
+            declineEffect(effect.getId(), reason);
         }
 
         /** Tells the round that an effect was missed. An answered one is a repeat from a lost cursor. */
@@ -495,10 +539,7 @@ public final class BatteryAgent {
             EffectResponse response;
             try {
                 response = fetchPledge(effect).getEffectResponse();
-            } catch (ApiException e) {
-                if (e.getError().getRetryable() || e.getError().getCode() != ErrorCode.ERROR_CODE_INTERNAL) {
-                    throw e;
-                }
+            } catch (InvalidReceiptException e) {
                 System.err.println(
                         "effect " + effect.getId() + ": ended, and its pledge cannot be verified: " + e.getMessage());
                 return;

@@ -3,7 +3,8 @@
 Usage: TROTH_TOKEN=... python3 battery_agent.py FEDERATION_FILE RESOURCE_ID CURSOR_FILE
 
 The agent can be killed at any moment. A pledge's name derives from its round, so a restart repeats the pledge instead
-of making a second one, and the cursor is stored only after the effects before it have been handled.
+of making a second one, and the cursor is stored only after the effects before it have been handled. The directory
+CURSOR_FILE.withdrawals has an empty file for each pledge that the agent itself has withdrawn.
 """
 
 import argparse
@@ -60,8 +61,9 @@ class Offer(NamedTuple):
 class Pledger:
     """Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect."""
 
-    def __init__(self, client: Client, resource: Resource, stopped: threading.Event) -> None:
+    def __init__(self, client: Client, resource: Resource, stopped: threading.Event, withdrawal_directory: Path):
         self._client = client
+        self._withdrawal_directory = withdrawal_directory
         self._resource = resource
         self._stopped = stopped
         self._executors_by_home: dict[str, ThreadPoolExecutor] = defaultdict(
@@ -118,7 +120,7 @@ class Pledger:
         elif update["id"] not in self._open_rounds:
             self._open_rounds[update["id"]] = update
             attempt = Attempt(0, next(self._priorities), update["id"])
-            if update["product"] == self._resource["product"]:
+            if update["product"] == self._resource["product"] or may_have_pledge(self._resource, update["id"]):
                 self._enqueue_pledge(attempt)
             else:  # If the cached product is stale, _check_offers enqueues the round after this page.
                 self._record_offer(attempt, 0, self._resource)
@@ -144,11 +146,14 @@ class Pledger:
         try:
             resource = self._fetch_resource()
             offer_kw = self._select_offer_kw(resource, update)
-            if offer_kw > 0:
-                pledge = self._submit_offer(round_id, offer_kw)
-                if pledge.get("other_product"):  # The product changed between the read and the pledge.
-                    pledge = self._client.withdraw_pledge(round_id, pledge["id"].partition(":")[2])
-                    offer_kw = 0
+            pledge = self._submit_offer(round_id, offer_kw) if offer_kw > 0 else None
+            if pledge and pledge.get("other_product"):  # The product changed between the read and the pledge.
+                offer_kw = 0
+            elif offer_kw == 0 and may_have_pledge(resource, round_id):
+                pledge = find_last_admitted(self._list_revisions(round_id))
+            if pledge:
+                if offer_kw == 0 and pledge["status"] == "ACCEPTED" and not pledge.get("change_pending"):
+                    pledge = self._withdraw_pledge(round_id, pledge)
                 logger.info("pledge to %s is %s", round_id, pledge["status"])
                 if pledge["status"] == "PENDING" or pledge.get("change_pending"):
                     return False
@@ -159,6 +164,17 @@ class Pledger:
         if resource is not None:
             self._record_offer(attempt, offer_kw, resource)
         return True
+
+    def _withdraw_pledge(self, round_id: str, pledge: Pledge) -> Pledge:
+        try:
+            self._withdrawal_directory.mkdir(exist_ok=True)
+            self._get_withdrawal_file(pledge).touch()
+        except OSError as error:
+            logger.warning("the withdrawal of %s is final, because it cannot be recorded: %s", pledge["id"], error)
+        return self._client.withdraw_pledge(round_id, pledge["id"].partition(":")[2])
+
+    def _get_withdrawal_file(self, pledge: Pledge) -> Path:
+        return self._withdrawal_directory / pledge["id"].partition(":")[2]
 
     def _select_offer_kw(self, resource: Resource, update: RoundUpdate) -> int:
         """A truncated `holders` can omit locks, so the agent then first submits the offer without energy limits."""
@@ -192,18 +208,22 @@ class Pledger:
 
     def _revise_pledge(self, round_id: str, terms: PledgeTerms) -> Pledge:
         """Reads the earlier revisions, which a restart forgets, and submits `terms` as the next one if it differs."""
-        revisions: list[Pledge] = []
-        while pledge := self._find_pledge(round_id, len(revisions)):
-            revisions.append(pledge)
-        latest = next((pledge for pledge in reversed(revisions) if pledge["status"] != "REFUSED"), None)
-        # The agent withdraws only a pledge of another product. Any other withdrawal is an operator's, and is final.
-        if latest is not None and not (latest["status"] == "WITHDRAWN" and latest.get("other_product")):
+        revisions = self._list_revisions(round_id)
+        latest = find_last_admitted(revisions)
+        # An operator's withdrawal is final.
+        if latest is not None and not (latest["status"] == "WITHDRAWN" and self._get_withdrawal_file(latest).exists()):
             if latest["status"] != "ACCEPTED" or latest.get("change_pending") or latest["kw"] == terms["kw"]:
                 return latest
             terms = {**terms, "replaces": latest["id"]}
         if revisions and revisions[-1]["status"] == "REFUSED" and revisions[-1].get("kw") == terms["kw"]:
             return revisions[-1]
         return self._client.submit_pledge(round_id, self._derive_name(round_id, len(revisions)), terms)
+
+    def _list_revisions(self, round_id: str) -> list[Pledge]:
+        revisions: list[Pledge] = []
+        while pledge := self._find_pledge(round_id, len(revisions)):
+            revisions.append(pledge)
+        return revisions
 
     def _find_pledge(self, round_id: str, revision: int) -> Pledge | None:
         try:
@@ -219,6 +239,7 @@ class Dispatcher:
 
     def __init__(self, client: Client, resource_id: str, cursor_file: Path) -> None:
         self._client = client
+        self._resource_name = resource_id.partition(":")[2]
         self._cursor_file = cursor_file
         cursor = cursor_file.read_text(errors="replace").strip() if cursor_file.exists() else ""
         if not CURSOR_PATTERN.fullmatch(cursor):
@@ -249,8 +270,18 @@ class Dispatcher:
         if has_ended(effect):
             self._decline_if_unanswered(effect)
             return
-        if self._has_lost_condition(effect):
+        try:
+            pledge = self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2], with_product=True)
+        except VerificationError as error:
+            logger.error("effect %s: its pledge cannot be verified: %s", effect["id"], error)
+            self._reject_effect(effect, "the agent cannot verify the pledge")
+            return
+        # An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later.
+        if pledge.get("condition_lost"):
             return  # Its notice follows in the feed, and _handle_notice declines it.
+        if "product" in pledge and pledge["product"] != self._client.get_resource(self._resource_name)["product"]:
+            self._reject_effect(effect, "the resource's product has changed since the pledge")
+            return
         try:
             self._client.respond_to_effect(effect["id"], "ACKNOWLEDGED")
         except ApiError as error:
@@ -261,13 +292,10 @@ class Dispatcher:
         else:
             schedule_discharge(effect)
 
-    def _has_lost_condition(self, effect: Effect) -> bool:
-        """An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later."""
-        try:
-            pledge = self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2])
-        except VerificationError:
-            return False  # Only a notice cancels the effect.
-        return pledge.get("condition_lost", False)
+    def _reject_effect(self, effect: Effect, reason: str) -> None:
+        """An earlier run may have scheduled it. The decline tells the round not to count on it."""
+        cancel_discharge(effect["id"])
+        self._client.respond_to_effect(effect["id"], "DECLINED", reason)
 
     def _decline_if_unanswered(self, effect: Effect) -> None:
         """Tells the round that an effect was missed. An answered one is a repeat from a lost cursor."""
@@ -318,6 +346,15 @@ def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
     return min(limits_kw)
 
 
+def may_have_pledge(resource: Resource, round_id: str) -> bool:
+    holders = resource.get("holders", [])
+    return len(holders) >= MAX_LISTED_HOLDERS or any(holder["round_id"] == round_id for holder in holders)
+
+
+def find_last_admitted(revisions: list[Pledge]) -> Pledge | None:
+    return next((pledge for pledge in reversed(revisions) if pledge["status"] != "REFUSED"), None)
+
+
 def compute_locked_kw_millis(resource: Resource, period: Window) -> int:
     """`remaining_kwh` excludes this energy, but locks are temporary and do not limit a new shared pledge."""
     return sum(
@@ -354,7 +391,8 @@ def cancel_discharge(effect_id: str) -> None:
 
 def run_agent(client: Client, pledge_client: Client, resource_id: str, cursor_file: Path) -> None:
     stopped = threading.Event()
-    pledger = Pledger(pledge_client, client.get_resource(resource_id.partition(":")[2]), stopped)
+    resource = client.get_resource(resource_id.partition(":")[2])
+    pledger = Pledger(pledge_client, resource, stopped, Path(f"{cursor_file}.withdrawals"))
     threading.Thread(target=pledger.run, daemon=True).start()
     try:
         Dispatcher(client, resource_id, cursor_file).run()

@@ -84,8 +84,10 @@ def intercept_first_response(transform_body: Callable[[bytes], bytes]) -> Iterat
     read_body = http.client.HTTPResponse.read
     pending_transforms = [transform_body]
 
-    def read_transformed_body(response: http.client.HTTPResponse) -> bytes:
-        body = read_body(response)
+    def read_transformed_body(response: http.client.HTTPResponse, *limit: int) -> bytes:
+        body = read_body(response, *limit)
+        if b'"attestations"' in body:
+            return body
         return pending_transforms.pop()(body) if pending_transforms and response.status == 200 else body
 
     with mock.patch.object(http.client.HTTPResponse, "read", read_transformed_body):
@@ -281,6 +283,7 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(self.create_agent().submit_pledge(round_id, self.name, self.terms)["status"], "ACCEPTED")
 
     def test_retries_long_poll_with_remaining_wait(self) -> None:
+        self.agent.get_resource(self.name)  # Fetches the membership proof.
         request = http.client.HTTPConnection.request
         with (
             intercept_first_response(reset_connection),

@@ -120,7 +120,7 @@ class ExampleAgentTest(unittest.TestCase):
         executor = self.enterContext(mock.patch.object(agent, "ThreadPoolExecutor")).return_value
         self.enterContext(mock.patch.object(agent, "RETRY_INTERVAL_SECONDS", 0))
         self.client.submit_pledge.side_effect = UnknownResultError("OVERLOADED")
-        pledger = agent.Pledger(self.client, self.client.get_resource("battery"), threading.Event())
+        pledger = agent.Pledger(self.client, self.client.get_resource("battery"), threading.Event(), Path())
 
         def run_task(index: int) -> None:
             function, *arguments = executor.submit.call_args_list[index].args
@@ -140,7 +140,8 @@ class ExampleAgentTest(unittest.TestCase):
         executor = self.enterContext(mock.patch.object(agent, "ThreadPoolExecutor")).return_value
         executor.submit.side_effect = lambda function, *arguments: function(*arguments)
         self.client.submit_pledge.return_value = {"status": "ACCEPTED"}
-        return agent.Pledger(self.client, dict(self.client.get_resource("battery")), threading.Event())
+        resource = dict(self.client.get_resource("battery"))
+        return agent.Pledger(self.client, resource, threading.Event(), self.cursor_file.parent)
 
     def test_follows_changed_product(self) -> None:
         pledger = self.create_synchronous_pledger()
@@ -205,12 +206,13 @@ class ExampleAgentTest(unittest.TestCase):
 
     def test_continues_from_revisions_of_earlier_run(self) -> None:
         pledger = self.create_synchronous_pledger()
+        self.cursor_file.with_name("recorded").touch()
         accepted = {"id": "own:a", "status": "ACCEPTED", "kw": 50}
         withdrawn, refused = {**accepted, "status": "WITHDRAWN"}, {"status": "REFUSED", "kw": 60}
         cases: list[tuple[list[dict[str, Any]], list[str | None]]] = [
             ([withdrawn, accepted, refused], ["own:a"]),
             ([refused], [None]),
-            ([{**withdrawn, "other_product": True}], [None]),
+            ([{**withdrawn, "id": "own:recorded"}], [None]),
             ([withdrawn], []),
             ([withdrawn, {**accepted, "kw": 39}], []),
             ([{**accepted, "change_pending": True}], []),
@@ -254,10 +256,20 @@ class ExampleAgentTest(unittest.TestCase):
                 self.assertEqual(self.client.list_effects.call_args.args[1], "")
 
     def test_reports_unverifiable_ended_effect_and_continues(self) -> None:
-        self.client.get_pledge.side_effect = VerificationError("unknown home")
+        self.client.get_pledge.side_effect = [VerificationError("unknown home"), {}]
         self.run_agent([create_page("1", create_effect("old", ENDED_WINDOW), create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
         self.assertIn("own:old", agent.logger.error.call_args.args)
+
+    def test_declines_unverifiable_effect(self) -> None:
+        self.client.get_pledge.side_effect = VerificationError("unknown home")
+        self.run_agent([create_page("1", create_effect("a")), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a"])
+
+    def test_declines_effect_of_former_product(self) -> None:
+        self.client.get_pledge.side_effect = [{"product": "charge"}, {"product": "shed"}]
+        self.run_agent([create_page("1", create_effect("a"), create_effect("b")), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a", "ACKNOWLEDGED own:b", "schedule own:b"])
 
     def test_keeps_cursor_until_effect_is_handled(self) -> None:
         self.client.respond_to_effect.side_effect = UnknownResultError("timeout")

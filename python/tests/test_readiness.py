@@ -35,7 +35,7 @@ class ReadinessTest(unittest.TestCase):
         return connection
 
     def test_leaves_unready_replica_without_awaiting_its_response(self) -> None:
-        transport = Transport(["https://a.test:1", "https://b.test:1"], "secret", mock.Mock(ssl.SSLContext), 0.01)
+        transport = Transport(["https://a.test:1", "https://b.test:1"], "secret", mock.Mock(ssl.SSLContext), 0.01, None)
         self.assertEqual(transport.send_request(Request("GET", "/v1/resources/r", "id"), deadline=1), {"id": "b"})
         self.assertTrue(self.was_interrupted)
 
@@ -47,6 +47,6 @@ class ReadinessTest(unittest.TestCase):
             self.assertFalse(monitor.wait_until_cut_off("a.test:1", finished))
 
     def test_returns_response_if_no_thread_can_start(self) -> None:
-        transport = Transport(["https://b.test:1", "https://a.test:1"], "secret", mock.Mock(ssl.SSLContext), 1)
+        transport = Transport(["https://b.test:1", "https://a.test:1"], "secret", mock.Mock(ssl.SSLContext), 1, None)
         self.enterContext(mock.patch("threading.Thread.start", side_effect=RuntimeError))
         self.assertEqual(transport.send_request(Request("GET", "/v1/resources/r", "id"), deadline=1), {"id": "b"})

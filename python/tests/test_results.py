@@ -44,6 +44,7 @@ UNAVAILABLE = create_error(503, "UNAVAILABLE", retryable=True)
 class ResultTest(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(mock.patch.object(ssl, "create_default_context"))
+        self.enterContext(mock.patch("troth.client.MembershipGuard"))
         self.connection = self.enterContext(mock.patch.object(http.client, "HTTPSConnection")).return_value
         self.client = self.create_client(timeout=60)
 

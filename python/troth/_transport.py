@@ -6,12 +6,13 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._membership import ConnectionFactory, MembershipGuard
 from ._readiness import ReadinessMonitor
 from .errors import ApiError, UnknownResultError
 
@@ -56,7 +57,14 @@ class Transport:
     after the handshake waits for the response timeout.
     """
 
-    def __init__(self, urls: Sequence[str], token: str, ssl_context: ssl.SSLContext, failover_timeout: float) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        ssl_context: ssl.SSLContext,
+        failover_timeout: float,
+        create_guard: Callable[[Sequence[str], ConnectionFactory], MembershipGuard] | None,
+    ) -> None:
         if not urls or isinstance(urls, str):
             raise ValueError("urls must be a list of at least one URL")
         for url in urls:
@@ -73,6 +81,7 @@ class Transport:
         self._ssl_context = ssl_context
         self._failover_timeout = failover_timeout
         self._preferred_index = 0
+        self._guard = create_guard and create_guard(self._addresses, self._create_connection)
         self._monitor = ReadinessMonitor(self._addresses, self._create_connection, failover_timeout)
 
     def _create_connection(self, address: str, timeout: float = math.inf) -> http.client.HTTPSConnection:
@@ -97,9 +106,11 @@ class Transport:
             try:
                 with closing(connection):
                     connection.connect()
+                    if self._guard:
+                        self._guard.require_member(address, connection.sock, deadline)
                     remaining_wait = max(0, wait_deadline - time.monotonic())
                     response_timeout = remaining_wait + _SERVER_TIMEOUT_SECONDS + self._failover_timeout
-                    connection.sock.settimeout(min(remaining, response_timeout))
+                    connection.sock.settimeout(min(max(deadline - time.monotonic(), 0.001), response_timeout))
                     may_have_executed = is_write
                     target = _append_wait(request.target, remaining_wait)
                     connection.request(request.method, target, payload, self._headers)

@@ -5,9 +5,11 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, cast
 from urllib.parse import quote, urlencode
 
+from ._membership import MembershipGuard
 from ._transport import Request, Transport
 from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
@@ -48,6 +50,9 @@ class Client:
 
     `urls` replaces the URLs of the federation file. A replica that does not complete a TLS handshake within
     `failover_timeout` seconds is skipped.
+
+    With `check_membership=False`, the client reaches a replica while no majority confirms the members, but sends its
+    token to a removed replica too. Use it only with the URL of a known member. See journal/sdk-trust-anchors.md.
     """
 
     def __init__(
@@ -59,6 +64,7 @@ class Client:
         urls: Sequence[str] | None = None,
         timeout: float = 30.0,
         failover_timeout: float = 1.0,
+        check_membership: bool = True,
     ) -> None:
         if not isinstance(federation, Federation):
             raise TypeError(f"federation must come from Federation.load(path), but is a {type(federation).__name__}")
@@ -66,7 +72,8 @@ class Client:
             raise ValueError(f"timeout={timeout} and failover_timeout={failover_timeout} must be positive")
         ssl_context = ssl.create_default_context(cadata=federation.get_ca_certificate(organization_id))
         urls = federation.get_urls(organization_id) if urls is None else urls
-        self._transport = Transport(urls, token, ssl_context, failover_timeout)
+        create_guard = partial(MembershipGuard, federation, organization_id) if check_membership else None
+        self._transport = Transport(urls, token, ssl_context, failover_timeout, create_guard)
         self._federation = federation
         self._organization_id = organization_id
         self._timeout = timeout
@@ -172,8 +179,10 @@ class Client:
         with _report_failure_as_unknown():
             return self._verify_pledge(round_id, name, pledge)
 
-    def get_pledge(self, round_id: str, name: str) -> Pledge:
-        response = self._send_request(Request("GET", _build_pledge_target(round_id, name), "status"))
+    def get_pledge(self, round_id: str, name: str, *, with_product: bool = False) -> Pledge:
+        """`with_product` adds the product that the resource had when it was pledged."""
+        target = _build_pledge_target(round_id, name) + ("?with_product=true" if with_product else "")
+        response = self._send_request(Request("GET", target, "status"))
         return self._verify_pledge(round_id, name, response)
 
     def list_effects(self, resource: str = "", after: str = "", wait: float = 0) -> EffectPage:

@@ -20,6 +20,7 @@ class _KeySet:
     epoch: int
     member_ids: list[str]
     public_keys: list[bytes]
+    urls: list[str]
 
     def validate(self, expected_epoch: int) -> None:
         member_count = len(self.member_ids)
@@ -49,6 +50,7 @@ class Federation:
 
     def __init__(self, document: JsonObject) -> None:
         self.id = get_string(document, "id")
+        self.rules_version = get_uint(document, "rules_version", 32) or 1
         self._organizations = {get_string(entry, "id"): entry for entry in get_objects(document, "organizations")}
 
     @classmethod
@@ -63,7 +65,7 @@ class Federation:
 
     def get_urls(self, organization_id: str) -> list[str]:
         """Returns the URLs of the organization's initial replicas."""
-        return [get_string(member, "url") for member in self._get_members(organization_id)]
+        return self._get_initial_key_set(organization_id).urls
 
     def get_ca_certificate(self, organization_id: str) -> str:
         return get_string(self._get_organization(organization_id), "ca_certificate")
@@ -75,12 +77,7 @@ class Federation:
             len(key_history) == header.key_epoch,
             f"key_history has {len(key_history)} entries, but key_epoch={header.key_epoch}",
         )
-        members = self._get_members(header.organization_id)
-        key_set = _KeySet(
-            epoch=0,
-            member_ids=[get_string(member, "id") for member in members],
-            public_keys=[get_bytes(member, "public_key") for member in members],
-        )
+        key_set = self._get_initial_key_set(header.organization_id)
         previous_height = 0
         for epoch, entry in enumerate([*key_history, certificate]):
             key_set.validate(epoch)
@@ -113,14 +110,36 @@ class Federation:
         )
         return header
 
-    def _get_members(self, organization_id: str) -> list[JsonObject]:
-        return get_objects(get_object(self._get_organization(organization_id), "key_set"), "members")
+    def _get_initial_key_set(self, organization_id: str) -> _KeySet:
+        members = get_objects(get_object(self._get_organization(organization_id), "key_set"), "members")
+        return _KeySet(
+            epoch=0,
+            member_ids=[get_string(member, "id") for member in members],
+            public_keys=[get_bytes(member, "public_key") for member in members],
+            urls=[get_string(member, "url") for member in members],
+        )
 
     def _get_organization(self, organization_id: str) -> JsonObject:
         require(
             self.has_organization(organization_id), f"organization {organization_id!r} is not in the federation file"
         )
         return self._organizations[organization_id]
+
+
+class KeyHistory:
+    """The latest key set of one organization that certificates have proved, from the federation file's epoch 0."""
+
+    def __init__(self, federation: Federation, organization_id: str) -> None:
+        self.federation = federation
+        self.organization_id = organization_id
+        self.key_set = federation._get_initial_key_set(organization_id)
+        self.former_member_ids: set[str] = set()
+
+    def append_epoch_end(self, certificate: JsonObject) -> None:
+        successor = self.federation._verify_signatures(certificate, self.organization_id, self.key_set).next_key_set
+        successor.validate(self.key_set.epoch + 1)
+        self.former_member_ids = self.former_member_ids.union(self.key_set.member_ids) - set(successor.member_ids)
+        self.key_set = successor
 
 
 def _decode_header(certificate: JsonObject) -> BlockHeader:
@@ -137,5 +156,6 @@ def _decode_header(certificate: JsonObject) -> BlockHeader:
             epoch=next_key_set.get_uint(1),
             member_ids=[member.get_string(1) for member in members],
             public_keys=[member.get_bytes(2) for member in members],
+            urls=[member.get_string(4) for member in members],
         ),
     )

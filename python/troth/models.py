@@ -123,6 +123,7 @@ class Pledge(PledgeTerms, total=False):
     refusal: Refusal
     withdrawal_refusal: Refusal
     change_pending: bool
+    product: str
     replaced_by: str
     disposition: Literal[
         "COMMITTED",

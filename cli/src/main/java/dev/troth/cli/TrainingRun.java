@@ -97,8 +97,8 @@ final class TrainingRun {
         ClusterOrganization organization = cluster.getOrganizations().getLast();
         try (TrothClient client = TrothClient.newBuilder()
                 .setUrls(organization.getUrls())
-                .setCaCertificate(
-                        cluster.getFederation().getOrganizationsList().getLast().getCaCertificate())
+                .setFederation(cluster.getFederation())
+                .setOrganization(organization.id())
                 .setToken(organization.adminToken())
                 .build()) {
             return TrothClient.await(client.listRounds(

@@ -50,7 +50,7 @@ final class BackgroundLoad implements AutoCloseable {
         for (ClusterOrganization organization : cluster.getOrganizations()) {
             TrothClient client = TrothClient.newBuilder()
                     .setUrls(organization.getUrls())
-                    .setCaFile(cluster.getCaFile())
+                    .setOrganization(organization.id())
                     .setToken(organization.adminToken())
                     .setFederation(cluster.getFederation())
                     .setTimeout(TIMEOUT)

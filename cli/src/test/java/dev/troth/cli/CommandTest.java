@@ -308,7 +308,7 @@ class CommandTest {
         ConfigFiles.writePublic(federationFile, federation);
         ClusterOrganization home = cluster.getOrganization("org-01");
 
-        Result result = runExactly("show org-01:forged --federation %s --url %s --token-file %s"
+        Result result = runExactly("show org-01:forged --skip-membership-check --federation %s --url %s --token-file %s"
                 .formatted(
                         federationFile,
                         home.getUrls().getFirst(),

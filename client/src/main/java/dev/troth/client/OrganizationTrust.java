@@ -11,17 +11,41 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A client's own organization and the CAs that may certify its replicas, derived from the client's settings alone.
- *
- * @param organizationId null unless the CA certificates or the URLs identify one organization of the federation file
- */
-record OrganizationTrust(@Nullable String organizationId, List<X509Certificate> authorities) {
-    static OrganizationTrust resolveTrust(Federation federation, byte[] caPem, List<String> urls) {
-        List<X509Certificate> configured = parseCertificates(caPem);
-        if (configured.isEmpty()) {
-            throw new IllegalArgumentException("the CA certificate does not contain valid certificates in PEM format");
+/** A client's own organization and the CAs that may certify its replicas, derived from the client's settings alone. */
+record OrganizationTrust(Organization organization, List<X509Certificate> authorities) {
+    /**
+     * @param organizationId null to identify the organization by {@code caPem} or, failing that, by {@code urls}
+     * @param caPem null for the organization's CAs in {@code federation}
+     */
+    static OrganizationTrust resolveTrust(
+            Federation federation, @Nullable String organizationId, byte @Nullable [] caPem, List<String> urls) {
+        List<X509Certificate> configured = caPem == null ? List.of() : requireCertificates(caPem);
+        Organization own = organizationId == null
+                ? inferOrganization(federation, configured, urls)
+                : federation.getOrganizationsList().stream()
+                        .filter(organization -> organization.getId().equals(organizationId))
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalArgumentException(
+                                "the federation file does not list organizationId=" + organizationId));
+        if (caPem == null) {
+            return new OrganizationTrust(
+                    own, requireCertificates(own.getCaCertificateBytes().toByteArray()));
         }
+        List<X509Certificate> foreign = new ArrayList<>();
+        federation.getOrganizationsList().forEach(organization -> foreign.addAll(listAuthorities(organization)));
+        foreign.removeAll(listAuthorities(own));
+        List<X509Certificate> authorities = configured.stream()
+                .filter(authority -> !foreign.contains(authority))
+                .toList();
+        if (authorities.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the CA certificate belongs to another organization than " + own.getId());
+        }
+        return new OrganizationTrust(own, authorities);
+    }
+
+    private static Organization inferOrganization(
+            Federation federation, List<X509Certificate> configured, List<String> urls) {
         List<Organization> trusted = federation.getOrganizationsList().stream()
                 .filter(organization -> !Collections.disjoint(listAuthorities(organization), configured))
                 .toList();
@@ -33,17 +57,18 @@ record OrganizationTrust(@Nullable String organizationId, List<X509Certificate> 
                     .toList();
         }
         if (candidates.size() != 1) {
-            return new OrganizationTrust(null, configured);
+            throw new IllegalStateException("call setOrganization: neither the CA certificate nor urls=" + urls
+                    + " identify one organization of the federation file");
         }
-        Organization own = candidates.getFirst();
-        List<X509Certificate> foreign = new ArrayList<>();
-        trusted.forEach(organization -> foreign.addAll(listAuthorities(organization)));
-        foreign.removeAll(listAuthorities(own));
-        return new OrganizationTrust(
-                own.getId(),
-                configured.stream()
-                        .filter(authority -> !foreign.contains(authority))
-                        .toList());
+        return candidates.getFirst();
+    }
+
+    private static List<X509Certificate> requireCertificates(byte[] pem) {
+        List<X509Certificate> certificates = parseCertificates(pem);
+        if (certificates.isEmpty()) {
+            throw new IllegalArgumentException("the CA certificate does not contain valid certificates in PEM format");
+        }
+        return certificates;
     }
 
     private static List<X509Certificate> listAuthorities(Organization organization) {

@@ -17,7 +17,6 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.Round;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
-import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -28,19 +27,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a response says what the round's home certified. A valid signature is not enough: the receipt must be
- * about this round, this pledge and these terms. Thread-safe. Each check throws {@link ApiException} INTERNAL.
+ * about this round, this pledge and these terms. Thread-safe. Each check throws {@link InvalidReceiptException}.
  */
 final class ReceiptChecker {
     private static final int MAX_CACHED_BATCH_COUNT = 256;
 
     private final Federation federation;
-    private final @Nullable String organizationId;
+    private final String organizationId;
     private final Set<String> homeIds;
     /** The receipts of one streamed response share their BatchProof instances, so signatures are verified once. */
     private final Map<BatchProof, VerifiedBatch> verifiedBatches = Collections.synchronizedMap(new IdentityHashMap<>());
 
-    /** @param organizationId the client's own organization, or null if its settings do not identify it */
-    ReceiptChecker(Federation federation, @Nullable String organizationId) {
+    /** @param organizationId the client's own organization */
+    ReceiptChecker(Federation federation, String organizationId) {
         this.organizationId = organizationId;
         this.federation = federation;
         this.homeIds = federation.getOrganizationsList().stream()
@@ -48,7 +47,18 @@ final class ReceiptChecker {
                 .collect(Collectors.toSet());
     }
 
-    boolean hasKeysForRound(String roundId) {
+    /** Returns the reason not to send a pledge to {@code roundId}, or null. The server explains a malformed id. */
+    @Nullable
+    ApiError checkVerifiable(String roundId) {
+        return hasKeysForRound(roundId) || !Identifiers.isValidId(roundId)
+                ? null
+                : ApiErrors.create(
+                        ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                        "the federation file does not list the home of round_id=" + roundId
+                                + ", so no receipt could be verified; the request was not sent");
+    }
+
+    private boolean hasKeysForRound(String roundId) {
         return roundId.contains(":") && homeIds.contains(Identifiers.getOrganizationId(roundId));
     }
 
@@ -64,7 +74,7 @@ final class ReceiptChecker {
         if (!pledge.getId().equals(Identifiers.join(verified.receiver(), request.getName()))
                 || !pledge.getRoundId().equals(roundId)
                 || !normalize(pledge.getTerms()).equals(normalize(request.getTerms()))) {
-            throw createError(roundId, "it does not certify the reported id, round_id and terms");
+            throw new InvalidReceiptException(roundId, "it does not certify the reported id, round_id and terms");
         }
     }
 
@@ -76,7 +86,8 @@ final class ReceiptChecker {
                 || !answer.hasRefusal()
                 || !answer.getName().equals(request.getName())
                 || answer.getRefusal().getCode() != refusal.getCode()) {
-            throw createError(request.getRoundId(), "it does not refuse pledge " + request.getName() + " as reported");
+            throw new InvalidReceiptException(
+                    request.getRoundId(), "it does not refuse pledge " + request.getName() + " as reported");
         }
     }
 
@@ -85,17 +96,17 @@ final class ReceiptChecker {
         checkOutcome(round.getId(), round);
         if (!Identifiers.getName(round.getId()).equals(name)
                 || isForeign(Identifiers.getOrganizationId(round.getId()))) {
-            throw createError(name, "it is about round " + round.getId());
+            throw new InvalidReceiptException(name, "it is about round " + round.getId());
         }
     }
 
     private boolean isForeign(String otherId) {
-        return organizationId != null && !organizationId.equals(otherId);
+        return !organizationId.equals(otherId);
     }
 
     private void checkAnswer(SubmitPledgeRequest request, VerifiedMessage verified) {
         if (isForeign(verified.receiver())) {
-            throw createError(
+            throw new InvalidReceiptException(
                     request.getRoundId(),
                     "it is about a pledge of " + verified.receiver() + ", not of " + organizationId);
         }
@@ -104,7 +115,8 @@ final class ReceiptChecker {
         if (!answer.hasNumber()
                 || !answer.getName().equals(request.getName())
                 || !normalize(answer.getTerms()).equals(normalize(request.getTerms()))) {
-            throw createError(request.getRoundId(), "it does not accept pledge " + request.getName() + " as sent");
+            throw new InvalidReceiptException(
+                    request.getRoundId(), "it does not accept pledge " + request.getName() + " as sent");
         }
     }
 
@@ -119,27 +131,27 @@ final class ReceiptChecker {
                 .build();
         if (!round.getId().equals(roundId)
                 || !verified.message().getOutcome().getSummary().equals(reported)) {
-            throw createError(roundId, "it does not certify the reported outcome");
+            throw new InvalidReceiptException(roundId, "it does not certify the reported outcome");
         }
     }
 
     private VerifiedMessage verifyFromHome(String roundId, @Nullable Receipt receipt) {
         if (!hasKeysForRound(roundId)) {
-            throw createError(roundId, "the federation file does not list its home");
+            throw new InvalidReceiptException(roundId, "the federation file does not list its home");
         }
         if (receipt == null) {
-            throw createError(roundId, "it is missing");
+            throw new InvalidReceiptException(roundId, "it is missing");
         }
         VerifiedMessage verified;
         try {
             verified = verifyBatch(receipt.getBatch()).verifyMessage(receipt.getMessage());
         } catch (VerificationException e) {
-            throw createError(roundId, String.valueOf(e.getMessage()));
+            throw new InvalidReceiptException(roundId, String.valueOf(e.getMessage()));
         }
         String certifiedRoundId =
                 Identifiers.join(verified.sender(), verified.message().getRoundName());
         if (!certifiedRoundId.equals(roundId)) {
-            throw createError(roundId, "it is about round " + certifiedRoundId);
+            throw new InvalidReceiptException(roundId, "it is about round " + certifiedRoundId);
         }
         return verified;
     }
@@ -161,10 +173,5 @@ final class ReceiptChecker {
                 .setEscrow(terms.getEscrow() == Escrow.ESCROW_UNSPECIFIED ? Escrow.ESCROW_FIRM : terms.getEscrow())
                 .setMinKw(terms.getMinKw() == 0 ? terms.getKw() : terms.getMinKw())
                 .build();
-    }
-
-    private static ApiException createError(String roundId, String reason) {
-        return ApiErrors.createException(
-                ErrorCode.ERROR_CODE_INTERNAL, "the receipt for round " + roundId + " is invalid: " + reason);
     }
 }

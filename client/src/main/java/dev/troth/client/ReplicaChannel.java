@@ -11,6 +11,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** The connection to one replica, with the calls that are open on it. */
 final class ReplicaChannel {
@@ -34,23 +34,29 @@ final class ReplicaChannel {
      */
     private static final int PREFETCH_MESSAGE_COUNT = 128;
 
+    /** gRPC tries a host's addresses in turn. With Netty's 30 s, one that drops packets would outlast the call. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
+
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
-    private final String url;
-    private final Supplier<ManagedChannel> connector;
-    private final Scheduler scheduler;
+    private final URI url;
     private final ManagedChannel channel;
+    private final Guard guard;
+    private final ChannelFactory factory;
+    private final Scheduler scheduler;
     private final Set<Call<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
+    private final Set<Call<?, ?>> unwatchedCalls = ConcurrentHashMap.newKeySet();
     private volatile long lastProgressNanos;
     private volatile long lastResponseNanos;
     private volatile Duration probeLatency = Duration.ZERO;
 
-    ReplicaChannel(String url, Supplier<ManagedChannel> connector, Scheduler scheduler) {
+    ReplicaChannel(URI url, ManagedChannel channel, Guard guard, ChannelFactory factory) {
         this.url = url;
-        this.connector = connector;
-        this.scheduler = scheduler;
-        this.channel = connector.get();
+        this.channel = channel;
+        this.guard = guard;
+        this.factory = factory;
+        this.scheduler = factory.getScheduler();
         this.lastProgressNanos = scheduler.getNanos();
         this.lastResponseNanos = lastProgressNanos;
     }
@@ -61,6 +67,7 @@ final class ReplicaChannel {
                 .sslContext(sslContext)
                 .eventLoopGroup(eventLoop)
                 .channelType(NioSocketChannel.class)
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_RESPONSE_BYTES)
                 .disableRetry()
@@ -76,9 +83,18 @@ final class ReplicaChannel {
         return uri;
     }
 
+    static boolean isValidUrl(String url) {
+        try {
+            parseUrl(url);
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
     /** Returns a channel to the same URL that has a connection of its own. */
     ReplicaChannel createCopy() {
-        return new ReplicaChannel(url, connector, scheduler);
+        return factory.createChannel(url, guard);
     }
 
     long getNanos() {
@@ -86,7 +102,7 @@ final class ReplicaChannel {
     }
 
     String getUrl() {
-        return url;
+        return url.toString();
     }
 
     /** Starts a call that the failure detector watches and may cancel. */
@@ -108,18 +124,19 @@ final class ReplicaChannel {
         if (openCalls.isEmpty()) {
             lastProgressNanos = getNanos();
         }
-        var call = new Call<>(
-                createCall(method, options.withStreamTracerFactory(new ProgressTracers(listener))), token, listener);
-        call.start(true);
-        return call;
+        CallOptions traced = options.withStreamTracerFactory(new ProgressTracers(listener));
+        return new Call<>(createCall(method, guard.guardCall(this, traced)), token, listener, openCalls).start();
     }
 
     /** Starts a call that does not count as outstanding work. */
     <Q, R> Call<Q, R> startProbe(
             MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
-        var call = new Call<>(createCall(method, options), token, listener);
-        call.start(false);
-        return call;
+        return new Call<>(createCall(method, guard.guardCall(this, options)), token, listener, unwatchedCalls).start();
+    }
+
+    /** Like {@link #startProbe}, without a token. */
+    <Q, R> Call<Q, R> startAnonymousCall(MethodDescriptor<Q, R> method, CallOptions options, Listener<R> listener) {
+        return new Call<>(createCall(method, options), "", listener, unwatchedCalls).start();
     }
 
     /** gRPC starts to connect, on another thread, as soon as a call is created. */
@@ -180,12 +197,26 @@ final class ReplicaChannel {
         }
     }
 
+    /** Afterwards no call hands a task to the event loop, which may have stopped. */
     void close() {
         channel.shutdownNow();
+        cancelOpenCalls("the channel is closed");
+        unwatchedCalls.forEach(call -> call.cancel("the channel is closed"));
     }
 
-    void awaitClosed(Duration timeout) throws InterruptedException {
-        channel.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    boolean isTerminated() {
+        return channel.isTerminated();
+    }
+
+    void awaitTermination() throws InterruptedException {
+        channel.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+    }
+
+    /** Decides whether a call may send its token to the server that it has reached. */
+    interface Guard {
+        Guard NONE = (_, options) -> options;
+
+        CallOptions guardCall(ReplicaChannel channel, CallOptions options);
     }
 
     /**
@@ -223,32 +254,46 @@ final class ReplicaChannel {
         default void onBytesReceived() {}
     }
 
-    /** A thread-safe {@link ClientCall} that ignores writes after its cancellation. */
+    /** A thread-safe {@link ClientCall} that ignores every operation once it is cancelled or closed. */
     final class Call<Q, R> {
         private final ClientCall<Q, R> delegate;
         private final String token;
         private final Listener<R> listener;
-        private boolean cancelled;
+        private final Set<Call<?, ?>> registry;
+        private boolean ended;
         private volatile int maxRequestBytes;
 
-        private Call(ClientCall<Q, R> delegate, String token, Listener<R> listener) {
+        private Call(ClientCall<Q, R> delegate, String token, Listener<R> listener, Set<Call<?, ?>> registry) {
             this.delegate = delegate;
             this.token = token;
             this.listener = listener;
+            this.registry = registry;
         }
 
-        private synchronized void start(boolean watched) {
-            if (watched) {
-                openCalls.add(this);
-            }
+        private synchronized Call<Q, R> start() {
+            registry.add(this);
             var headers = new Metadata();
-            headers.put(AUTHORIZATION, "Bearer " + token);
+            if (!token.isEmpty()) {
+                headers.put(AUTHORIZATION, "Bearer " + token);
+            }
             delegate.start(new Adapter(), headers);
-            delegate.request(PREFETCH_MESSAGE_COUNT);
+            requestMessages(PREFETCH_MESSAGE_COUNT);
+            return this;
+        }
+
+        private synchronized void requestMessages(int messageCount) {
+            if (!ended) {
+                delegate.request(messageCount);
+            }
+        }
+
+        private synchronized void markClosed() {
+            ended = true;
+            registry.remove(this);
         }
 
         synchronized void send(Q request) {
-            if (!cancelled) {
+            if (!ended) {
                 if (request instanceof MessageLite message && message.getSerializedSize() > maxRequestBytes) {
                     maxRequestBytes = message.getSerializedSize();
                 }
@@ -257,26 +302,28 @@ final class ReplicaChannel {
         }
 
         synchronized void sendLast(Q request) {
-            if (!cancelled) {
+            if (!ended) {
                 send(request);
                 delegate.halfClose();
             }
         }
 
         synchronized boolean isReady() {
-            return !cancelled && delegate.isReady();
+            return !ended && delegate.isReady();
         }
 
         synchronized void cancel(String reason) {
-            cancelled = true;
-            delegate.cancel(reason, null);
+            if (!ended) {
+                ended = true;
+                delegate.cancel(reason, null);
+            }
         }
 
         private final class Adapter extends ClientCall.Listener<R> {
             @Override
             public void onMessage(R message) {
                 listener.onMessage(message);
-                delegate.request(1);
+                requestMessages(1);
             }
 
             @Override
@@ -286,7 +333,7 @@ final class ReplicaChannel {
 
             @Override
             public void onClose(Status status, Metadata trailers) {
-                openCalls.remove(Call.this);
+                markClosed();
                 if (status.getCode() == Status.Code.UNAVAILABLE) {
                     // gRPC's own backoff grows to two minutes, which would hide a replica that has restarted.
                     channel.resetConnectBackoff();

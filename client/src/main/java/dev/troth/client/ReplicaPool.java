@@ -1,22 +1,17 @@
 package dev.troth.client;
 
-import io.grpc.ManagedChannel;
-import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replica that takes new calls, and detects one that has stopped answering.
@@ -32,13 +27,10 @@ final class ReplicaPool implements AutoCloseable {
     private static final Duration STANDBY_IDLE_TIMEOUT = Duration.ofSeconds(3);
 
     private static final int MAX_BACKOFF_FACTOR = 16;
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
-    /** Not gRPC's shared one, which outlives the client: a JVM delays its exit while a thread waits in native code. */
-    private final EventLoop eventLoop = new SingleThreadIoEventLoop(
-            null, (ThreadFactory) FrameLogFilter::createIoThread, NioIoHandler.newFactory());
-
+    private final ChannelFactory factory;
+    private final @Nullable MembershipGuard guard;
     private final List<ReplicaChannel> channels;
     private final AtomicReference<ReplicaChannel> current;
     private final Set<ReplicaChannel> channelsUnderCheck = ConcurrentHashMap.newKeySet();
@@ -55,19 +47,22 @@ final class ReplicaPool implements AutoCloseable {
     private int backoffFactor = 1;
     private long lastFailoverNanos;
 
+    /** @param guard null to send the token to any server that the CA certifies */
     ReplicaPool(
             List<URI> urls,
-            BiFunction<URI, EventLoop, ManagedChannel> connector,
-            Scheduler scheduler,
+            ChannelFactory factory,
+            @Nullable MembershipGuard guard,
             String token,
             Duration failoverTimeout) {
+        this.factory = factory;
+        this.guard = guard;
         this.channels = urls.stream()
-                .map(url -> new ReplicaChannel(url.toString(), () -> connector.apply(url, eventLoop), scheduler))
+                .map(url -> factory.createChannel(url, guard != null ? guard : ReplicaChannel.Guard.NONE))
                 .toList();
         this.current = new AtomicReference<>(channels.getFirst());
         this.token = token;
         this.failoverTimeout = failoverTimeout;
-        this.scheduler = scheduler;
+        this.scheduler = factory.getScheduler();
         this.lastFailoverNanos = scheduler.getNanos();
         scheduler.runLater(this::checkSilentReplicas, CHECK_INTERVAL);
     }
@@ -94,10 +89,11 @@ final class ReplicaPool implements AutoCloseable {
         return current.get();
     }
 
-    /** Returns one channel for each distinct URL. */
-    List<ReplicaChannel> listDistinctChannels() {
-        Set<String> urls = new HashSet<>();
-        return channels.stream().filter(channel -> urls.add(channel.getUrl())).toList();
+    CompletableFuture<MembershipView> fetchMembership() {
+        if (guard == null) {
+            throw new IllegalStateException("the client was built with disableMembershipCheck");
+        }
+        return guard.fetchView(getCurrent()).copy();
     }
 
     Scheduler getScheduler() {
@@ -220,14 +216,9 @@ final class ReplicaPool implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        channels.forEach(ReplicaChannel::close);
-        try {
-            for (ReplicaChannel channel : channels) {
-                channel.awaitClosed(CLOSE_TIMEOUT);
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+        if (guard != null) {
+            guard.close();
         }
-        eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
+        factory.close();
     }
 }

@@ -44,7 +44,6 @@ final class RetryingCall<Q, R> {
     }
 
     private final ReplicaPool pool;
-    private final @Nullable ReplicaChannel pinnedChannel;
     private final String token;
     private final MethodDescriptor<Q, R> method;
     private final Supplier<Q> requestSupplier;
@@ -64,16 +63,13 @@ final class RetryingCall<Q, R> {
     private volatile boolean timeoutElapsed;
     private volatile @Nullable List<R> provisionalResponses;
 
-    /** @param pinnedChannel the only channel to use, or null to fail over */
-    RetryingCall(
+    private RetryingCall(
             ReplicaPool pool,
-            @Nullable ReplicaChannel pinnedChannel,
             String token,
             MethodDescriptor<Q, R> method,
             Supplier<Q> requestSupplier,
             Policy<R> policy) {
         this.pool = pool;
-        this.pinnedChannel = pinnedChannel;
         this.token = token;
         this.method = method;
         this.requestSupplier = requestSupplier;
@@ -87,10 +83,10 @@ final class RetryingCall<Q, R> {
             MethodDescriptor<Q, R> method,
             Supplier<Q> requestSupplier,
             Policy<R> policy) {
-        return new RetryingCall<>(pool, null, token, method, requestSupplier, policy).start();
+        return new RetryingCall<>(pool, token, method, requestSupplier, policy).start();
     }
 
-    CompletableFuture<List<R>> start() {
+    private CompletableFuture<List<R>> start() {
         CompletableFuture<List<R>> completion = scheduleTimeoutCheck(policy.timeout());
         startAttempt();
         return completion;
@@ -118,7 +114,7 @@ final class RetryingCall<Q, R> {
         if (pool.isClosed()) {
             fail(CallErrors.createClosedError());
         } else if (!result.isDone()) {
-            ReplicaChannel channel = pinnedChannel != null ? pinnedChannel : pool.getCurrent();
+            ReplicaChannel channel = pool.getCurrent();
             var call = channel.startCall(method, token, new Attempt(channel));
             openCall = call;
             call.sendLast(requestSupplier.get());
@@ -137,7 +133,7 @@ final class RetryingCall<Q, R> {
         pool.getScheduler().runLater(this::startAttempt, Duration.ofMillis(Backoff.drawDelayMillis(++failureCount)));
     }
 
-    void expire() {
+    private void expire() {
         List<R> responses = provisionalResponses;
         if (responses != null) {
             result.complete(responses);
@@ -213,9 +209,9 @@ final class RetryingCall<Q, R> {
             if (untrusted || status.getCode() == Status.Code.UNIMPLEMENTED) {
                 unusableReplicas.add(channel);
             }
-            if (unusableReplicas.size() == (pinnedChannel != null ? 1 : pool.getReplicaCount())) {
+            if (unusableReplicas.size() == pool.getReplicaCount()) {
                 String problem = untrusted
-                        ? "no replica's certificate matches the CA and the URL"
+                        ? "no replica's certificate matches the CA, the URL and a member"
                         : "no replica implements " + method.getFullMethodName();
                 ApiError finalError = error.toBuilder()
                         .setMessage(problem + ": " + error.getMessage())
@@ -229,7 +225,7 @@ final class RetryingCall<Q, R> {
             }
             lastError = error;
             earlierCopyMayExecute |= policy.isWrite() && !unknownRound && CallErrors.mayHaveBeenSent(status);
-            if (pinnedChannel == null && !unknownRound && error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
+            if (!unknownRound && error.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
                 pool.reportFailure(channel);
             }
             retry();

@@ -69,17 +69,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrothClient implements AutoCloseable {
     private static final Duration OUTCOME_POLL_WAIT = Duration.ofSeconds(10);
+    private static final CompletableFuture<Boolean> VERIFIED = CompletableFuture.completedFuture(true);
 
     private final ReplicaPool pool;
     private final String token;
     private final Duration timeout;
-    private final HomeKeys homeKeys;
+    /** Null if receipts are not verified. */
+    private final @Nullable ReceiptChecker receipts;
 
-    TrothClient(ReplicaPool pool, String token, Duration timeout, HomeKeys homeKeys) {
+    TrothClient(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receipts) {
         this.pool = pool;
         this.token = token;
         this.timeout = timeout;
-        this.homeKeys = homeKeys;
+        this.receipts = receipts;
     }
 
     public static TrothClientBuilder newBuilder() {
@@ -97,12 +99,12 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns a client with another token that shares this one's connections. Closing either closes both. */
     public TrothClient withToken(String otherToken) {
-        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, homeKeys);
+        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receipts);
     }
 
     /** As {@link #withToken}, for a client that verifies no receipt. It can read the fields that no receipt covers. */
     public TrothClient withoutReceiptVerification() {
-        return new TrothClient(pool, token, timeout, homeKeys.withSource(HomeKeys.Source.NONE));
+        return new TrothClient(pool, token, timeout, null);
     }
 
     /**
@@ -159,8 +161,8 @@ public final class TrothClient implements AutoCloseable {
 
     public CompletableFuture<Round> openRound(OpenRoundRequest request) {
         return write(TrothGrpc.getOpenRoundMethod(), request, FinalRefusals.CREATION)
-                .thenCompose(round -> reportFailureAsUnknown(verifyOutcome(
-                        round.getId(), round, checker -> checker.checkOwnOutcome(request.getName(), round))));
+                .thenCompose(round -> reportFailureAsUnknown(
+                        verifyOutcome(round, checker -> checker.checkOwnOutcome(request.getName(), round))));
     }
 
     public CompletableFuture<Round> cancelRound(CancelRoundRequest request) {
@@ -311,6 +313,11 @@ public final class TrothClient implements AutoCloseable {
                 GetStatusRequest.newBuilder().setIncludeFormerMembers(true).build());
     }
 
+    /** Returns the members as this client has verified them. It sends no token, and completes even without a majority. */
+    public CompletableFuture<MembershipView> fetchMembership() {
+        return pool.fetchMembership();
+    }
+
     /** Returns every organization that this one has admitted. */
     public CompletableFuture<Federation> getFederation() {
         return read(TrothGrpc.getGetFederationMethod(), GetFederationRequest.getDefaultInstance());
@@ -353,29 +360,34 @@ public final class TrothClient implements AutoCloseable {
 
     @Nullable
     ApiError checkVerifiable(String roundId) {
-        return homeKeys.checkVerifiable(roundId);
+        return receipts == null ? null : receipts.checkVerifiable(roundId);
     }
 
     CompletableFuture<Boolean> verifyAcceptance(SubmitPledgeRequest request, @Nullable Receipt receipt) {
-        return homeKeys.verify(
-                request.getRoundId(), this::fetchKeys, checker -> checker.checkAcceptance(request, receipt));
+        return verifyReceipt(checker -> checker.checkAcceptance(request, receipt));
     }
 
     CompletableFuture<Boolean> verifyRefusal(SubmitPledgeRequest request, ApiError refusal, Receipt receipt) {
-        return homeKeys.verify(
-                request.getRoundId(), this::fetchKeys, checker -> checker.checkRefusal(request, refusal, receipt));
+        return verifyReceipt(checker -> checker.checkRefusal(request, refusal, receipt));
     }
 
-    private CompletableFuture<FederationFetch.Result> fetchKeys() {
-        return FederationFetch.fetchFederation(pool, token, timeout);
+    /** The future fails if {@code check} throws. */
+    private CompletableFuture<Boolean> verifyReceipt(Consumer<ReceiptChecker> check) {
+        try {
+            if (receipts != null) {
+                check.accept(receipts);
+            }
+            return VERIFIED;
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** A pledge that is pending, or that its own organization refused, has no receipt. */
     private CompletableFuture<Pledge> verifyPledge(SubmitPledgeRequest request, Pledge pledge) {
         if (pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
                 || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
-            return homeKeys.verify(
-                            request.getRoundId(), this::fetchKeys, checker -> checker.checkPledge(request, pledge))
+            return verifyReceipt(checker -> checker.checkPledge(request, pledge))
                     .thenApply(_ -> pledge);
         }
         return pledge.hasReceipt()
@@ -397,12 +409,12 @@ public final class TrothClient implements AutoCloseable {
                     "the decline of effect_id=" + request.getEffectId() + " returned effect_response="
                             + pledge.getEffectResponse()));
         }
-        if (!homeKeys.isEnabled()) {
+        if (receipts == null) {
             return CompletableFuture.completedFuture(
                     pledge.toBuilder().clearReceipt().build());
         }
         Pledge unverified = pledge.toBuilder().clearReceipt().clearTerms().build();
-        if (!homeKeys.canVerify(pledge.getRoundId())) {
+        if (checkVerifiable(pledge.getRoundId()) != null) {
             return CompletableFuture.completedFuture(unverified);
         }
         return isDecline ? addVerifiedReceipt(pledge).exceptionally(_ -> unverified) : addVerifiedReceipt(pledge);
@@ -430,13 +442,13 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private CompletableFuture<Round> verifyOutcome(String roundId, Round round) {
-        return verifyOutcome(roundId, round, checker -> checker.checkOutcome(roundId, round));
+        return verifyOutcome(round, checker -> checker.checkOutcome(roundId, round));
     }
 
     /** An agent gets no receipt that would show it other agents' terms. */
-    private CompletableFuture<Round> verifyOutcome(String roundId, Round round, Consumer<ReceiptChecker> check) {
+    private CompletableFuture<Round> verifyOutcome(Round round, Consumer<ReceiptChecker> check) {
         return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
-                ? homeKeys.verify(roundId, this::fetchKeys, check).thenApply(_ -> round)
+                ? verifyReceipt(check).thenApply(_ -> round)
                 : CompletableFuture.completedFuture(round);
     }
 

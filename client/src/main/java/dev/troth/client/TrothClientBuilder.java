@@ -2,7 +2,11 @@ package dev.troth.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.KeyHistory;
 import dev.troth.proto.Federation;
+import dev.troth.proto.Member;
+import dev.troth.proto.Organization;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -13,27 +17,42 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Configures a {@link TrothClient}. The URLs, a CA certificate and the token are required. */
+/** Configures a {@link TrothClient}. The federation file, the organization and the token are required. */
 public final class TrothClientBuilder {
     private List<String> urls = List.of();
     private byte @Nullable [] caCertificate;
     private String token = "";
-    private Federation federation = Federation.getDefaultInstance();
-    private HomeKeys.Source keySource = HomeKeys.Source.ORGANIZATION;
+    private @Nullable Federation federation;
+    private @Nullable String organizationId;
+    private boolean verifiesReceipts = true;
+    private boolean checksMembership = true;
+    private Scheduler scheduler = Scheduler.SYSTEM;
     private Duration timeout = Duration.ofSeconds(30);
     private Duration failoverTimeout = Duration.ofMillis(480);
 
     TrothClientBuilder() {}
 
-    /** Sets the {@code https://host:port} URLs of one organization's replicas. The first is used until it fails. */
+    /** Sets the client's own organization. Default: the one that the CA certificate or the URLs identify. */
+    public TrothClientBuilder setOrganization(String organizationId) {
+        this.organizationId = organizationId;
+        return this;
+    }
+
+    /**
+     * Sets the {@code https://host:port} URLs of the organization's replicas. The first is used until it fails. Default:
+     * those of the federation file.
+     */
     public TrothClientBuilder setUrls(List<String> urls) {
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("urls must have at least one URL");
+        }
         this.urls = List.copyOf(urls);
         return this;
     }
 
+    /** Default: the organization's CAs in the federation file. Other organizations' CAs are ignored. */
     public TrothClientBuilder setCaFile(Path caFile) {
         try {
             caCertificate = Files.readAllBytes(caFile);
@@ -53,13 +72,9 @@ public final class TrothClientBuilder {
         return this;
     }
 
-    /**
-     * Verifies receipts against these keys only, and refuses to send a pledge to a home that they lack. Default: the keys
-     * on which two of the client's URLs agree. With one URL, or two of which one is down, they are that replica's.
-     */
+    /** Sets the only source of keys. A pledge to a home that {@code federation} lacks is not sent. */
     public TrothClientBuilder setFederation(Federation federation) {
         this.federation = federation;
-        this.keySource = HomeKeys.Source.FILE;
         return this;
     }
 
@@ -70,8 +85,22 @@ public final class TrothClientBuilder {
      * journal/definite-results.md.
      */
     public TrothClientBuilder disableReceiptVerification() {
-        this.federation = Federation.getDefaultInstance();
-        this.keySource = HomeKeys.Source.NONE;
+        this.verifiesReceipts = false;
+        return this;
+    }
+
+    /**
+     * Lets the client reach a replica while no majority confirms the members. It is off by default, because the client then
+     * sends its token to a removed replica too. Use it only with the URL of a replica that you know to be a member. See
+     * journal/sdk-trust-anchors.md.
+     */
+    public TrothClientBuilder disableMembershipCheck() {
+        this.checksMembership = false;
+        return this;
+    }
+
+    TrothClientBuilder setScheduler(Scheduler scheduler) {
+        this.scheduler = scheduler;
         return this;
     }
 
@@ -92,32 +121,37 @@ public final class TrothClientBuilder {
 
     /** Returns a client that connects on first use. */
     public TrothClient build() {
-        if (urls.isEmpty() || caCertificate == null) {
-            throw new IllegalStateException("a client needs at least one URL and a CA certificate");
+        if (federation == null) {
+            throw new IllegalStateException(
+                    "call setFederation: a client takes its keys from the federation file, and never from a replica");
         }
-        // Every argument is validated before the pool opens its selector.
-        List<URI> parsedUrls = urls.stream().map(ReplicaChannel::parseUrl).toList();
-        var trust = OrganizationTrust.resolveTrust(federation, caCertificate, urls);
+        var trust = OrganizationTrust.resolveTrust(federation, organizationId, caCertificate, urls);
+        Organization own = trust.organization();
+        List<URI> parsedUrls = (urls.isEmpty()
+                        ? own.getKeySet().getMembersList().stream().map(Member::getUrl)
+                        : urls.stream())
+                .map(ReplicaChannel::parseUrl)
+                .toList();
+        requireValidToken(token);
+        KeyHistory history = checksMembership ? verifyInitialKeys(federation, own.getId()) : null;
         SslContext sslContext = createSslContext(trust.authorities());
-        var pool = new ReplicaPool(
-                parsedUrls,
-                (url, eventLoop) -> ReplicaChannel.createConnection(url, sslContext, eventLoop),
-                Scheduler.SYSTEM,
-                requireValidToken(token),
-                failoverTimeout);
+        // Every argument is validated before the factory opens its selector.
+        var factory = new ChannelFactory(
+                (url, eventLoop) -> ReplicaChannel.createConnection(url, sslContext, eventLoop), scheduler);
+        var guard = history == null ? null : new MembershipGuard(federation, own.getId(), history, parsedUrls, factory);
         return new TrothClient(
-                pool,
+                new ReplicaPool(parsedUrls, factory, guard, token, failoverTimeout),
                 token,
                 timeout,
-                new HomeKeys(
-                        keySource,
-                        new ReceiptChecker(federation, trust.organizationId()),
-                        createCheckerFactory(caCertificate, urls)));
+                verifiesReceipts ? new ReceiptChecker(federation, own.getId()) : null);
     }
 
-    private static Function<Federation, ReceiptChecker> createCheckerFactory(byte[] caPem, List<String> urls) {
-        return keys -> new ReceiptChecker(
-                keys, OrganizationTrust.resolveTrust(keys, caPem, urls).organizationId());
+    private static KeyHistory verifyInitialKeys(Federation federation, String organizationId) {
+        try {
+            return KeyHistory.verify(federation, organizationId, List.of());
+        } catch (VerificationException e) {
+            throw new IllegalArgumentException("the federation file is invalid: " + e.getMessage(), e);
+        }
     }
 
     static String requireValidToken(String token) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.Federation;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeAnswer;
@@ -92,8 +91,7 @@ class DefiniteResultTest extends TwoReplicaFixture {
     }
 
     @Test
-    void verifiesReceiptsWithoutAFederationFile() {
-        first.federationHandler = second.federationHandler = home::createFederation;
+    void verifiesReceiptsByDefault() {
         try (TrothClient verifying = newDefaultBuilder().build()) {
             first.pledgeHandler = second.pledgeHandler = request -> certifyAcceptance(home, request);
             assertThat(submitBothWays(verifying)).containsOnly(Result.ACCEPTED);
@@ -104,27 +102,11 @@ class DefiniteResultTest extends TwoReplicaFixture {
     }
 
     @Test
-    void learnsTheKeysOfAHomeThatJoinsLater() {
-        first.pledgeHandler = second.pledgeHandler = request -> certifyAcceptance(home, request);
-        try (TrothClient verifying = newDefaultBuilder().build()) {
-            first.federationHandler = second.federationHandler = () -> {
-                throw Status.UNIMPLEMENTED.asRuntimeException();
-            };
-            assertThat(submitBothWays(verifying)).containsOnly(Result.UNKNOWN);
-
-            first.federationHandler = second.federationHandler = Federation::getDefaultInstance;
-            assertThat(submitBothWays(verifying)).containsOnly(Result.UNKNOWN);
-
-            first.federationHandler = second.federationHandler = home::createFederation;
-            assertThat(submitBothWays(verifying)).containsOnly(Result.ACCEPTED);
-        }
-    }
-
-    @Test
     void sendsNoPledgeToAHomeThatTheFederationFileLacks() {
         first.federationHandler = second.federationHandler = home::createFederation;
         try (TrothClient pinned = newDefaultBuilder()
-                .setFederation(Federation.getDefaultInstance())
+                .setFederation(FEDERATION_WITHOUT_HOME)
+                .setOrganization("org-02")
                 .build()) {
             assertThat(submitBothWays(pinned)).containsOnly(Result.REFUSED);
         }

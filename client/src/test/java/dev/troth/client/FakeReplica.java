@@ -13,6 +13,8 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
+import dev.troth.proto.MembershipGrpc;
+import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
@@ -20,6 +22,7 @@ import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResult;
 import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
@@ -33,6 +36,9 @@ import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.protocol.ApiException;
 import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
@@ -44,6 +50,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -63,6 +70,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     final Queue<String> receivedSecrets = new ConcurrentLinkedQueue<>();
     final Queue<ListRoundUpdatesRequest> receivedFeedRequests = new ConcurrentLinkedQueue<>();
     final Queue<Long> receivedWaitMillis = new ConcurrentLinkedQueue<>();
+    final Queue<String> receivedAuthorizations = new ConcurrentLinkedQueue<>();
     volatile boolean paused;
     volatile BooleanSupplier ready = () -> true;
     volatile boolean tokenRevoked;
@@ -70,6 +78,8 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
 
     volatile Function<PutResourceRequest, Resource> resourceHandler = _ -> Resource.getDefaultInstance();
+    volatile Function<ProveMembershipRequest, MembershipProof> membershipHandler =
+            _ -> MembershipProof.getDefaultInstance();
     volatile Pledge effectResponse = ACCEPTED;
     volatile Supplier<Round> roundHandler = Round::getDefaultInstance;
     volatile Supplier<Federation> federationHandler = Federation::getDefaultInstance;
@@ -87,6 +97,23 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                                 identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
                         .build())
                 .addService(this)
+                .addService(new MembershipGrpc.MembershipImplBase() {
+                    @Override
+                    public void proveMembership(
+                            ProveMembershipRequest request, StreamObserver<MembershipProof> response) {
+                        answer(response, () -> membershipHandler.apply(request));
+                    }
+                })
+                .intercept(new ServerInterceptor() {
+                    @Override
+                    public <Q, R> ServerCall.Listener<Q> interceptCall(
+                            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                        Optional.ofNullable(
+                                        headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)))
+                                .ifPresent(receivedAuthorizations::add);
+                        return next.startCall(call, headers);
+                    }
+                })
                 .build()
                 .start();
         url = "https://127.0.0.1:" + server.getPort();

@@ -77,16 +77,16 @@ class FrameLogFilterTest extends TwoReplicaFixture {
                 throw new UnsupportedOperationException();
             }
         };
-        var channel = new ReplicaChannel(
-                first.getUrl(),
-                NettyChannelBuilder.forAddress(
-                                "127.0.0.1", URI.create(first.getUrl()).getPort())
-                        .intercept(interceptor)::build,
-                Scheduler.SYSTEM);
+        try (var factory = new ChannelFactory(
+                (url, _) -> NettyChannelBuilder.forAddress(url.getHost(), url.getPort())
+                        .intercept(interceptor)
+                        .build(),
+                Scheduler.SYSTEM)) {
+            ReplicaChannel channel = factory.createChannel(URI.create(first.getUrl()), ReplicaChannel.Guard.NONE);
 
-        assertThatThrownBy(() -> channel.startCall(TrothGrpc.getGetStatusMethod(), TOKEN, null))
-                .isInstanceOf(UnsupportedOperationException.class);
-        channel.close();
+            assertThatThrownBy(() -> channel.startCall(TrothGrpc.getGetStatusMethod(), TOKEN, null))
+                    .isInstanceOf(UnsupportedOperationException.class);
+        }
 
         assertThat(factories).singleElement().isInstanceOf(FrameLogFilter.class);
     }

@@ -35,7 +35,7 @@ class ReceiptCheckerTest {
             .build();
 
     private final FakeHome home = new FakeHome();
-    private final ReceiptChecker checker = new ReceiptChecker(home.createFederation(), null);
+    private final ReceiptChecker checker = new ReceiptChecker(home.createFederation(), "org-01");
 
     @Test
     void acceptsTheAnswerToTheSamePledge() {

@@ -19,8 +19,6 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
-import dev.troth.protocol.ApiErrors;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +28,8 @@ class ResponseValidationTest extends TwoReplicaFixture {
     @Test
     void rejectsAPledgeThatContradictsItsValidReceipt() {
         Pledge valid = certifyAcceptance(home, createPledge(1));
-        try (var verifying = newBuilder().setFederation(home.createFederation()).build()) {
+        try (var verifying =
+                newDefaultBuilder().setFederation(home.createFederation()).build()) {
             for (Pledge.Builder altered : List.of(
                     valid.toBuilder().setId("org-02:p1"),
                     valid.toBuilder().setRoundId("org-01:other"),
@@ -47,7 +46,8 @@ class ResponseValidationTest extends TwoReplicaFixture {
     @Test
     void verifiesTheOutcomeOfARepeatedOpen() {
         first.roundHandler = Round.newBuilder().setId("org-01:peak").setStatus(RoundStatus.ROUND_STATUS_ABORTED)::build;
-        try (var verifying = newBuilder().setFederation(home.createFederation()).build()) {
+        try (var verifying =
+                newDefaultBuilder().setFederation(home.createFederation()).build()) {
             assertThatThrownBy(() -> await(verifying.openRound(
                             OpenRoundRequest.newBuilder().setName("peak").build())))
                     .isInstanceOf(UnknownResultException.class)
@@ -59,8 +59,10 @@ class ResponseValidationTest extends TwoReplicaFixture {
     void rejectsAnotherOrganizationsPledgeOfTheSameName() {
         first.pledgeHandler = request -> certifyAcceptance(home, request);
         var request = GetPledgeRequest.newBuilder().setRoundId("org-01:peak").setName("p1");
-        try (var verifying =
-                newBuilder().setFederation(createFederation().build()).build()) {
+        try (var verifying = newBuilderWithoutFederation()
+                .disableMembershipCheck()
+                .setFederation(createFederation().build())
+                .build()) {
             assertThat(catchError(verifying.getPledge(request.build())).getMessage())
                     .contains("a pledge of org-01, not of org-02");
         }
@@ -72,7 +74,7 @@ class ResponseValidationTest extends TwoReplicaFixture {
         Federation.Builder federation = createFederation();
         federation.getOrganizationsBuilder(0).setCaCertificate(authority.getCertificatePEM());
         federation.getOrganizationsBuilder(1).setCaCertificate(ownPem);
-        try (var verifying = newBuilder()
+        try (var verifying = newBuilderWithoutFederation()
                 .setCaCertificate(ownPem + authority.getCertificatePEM())
                 .setFederation(federation.build())
                 .build()) {
@@ -90,91 +92,6 @@ class ResponseValidationTest extends TwoReplicaFixture {
     }
 
     @Test
-    void rejectsKeysThatOnlyOneReplicaReports() {
-        first.federationHandler = home::createFederation;
-        first.pledgeHandler = request -> certifyAcceptance(home, request);
-        try (var verifying = newDefaultBuilder()
-                .setUrls(List.of(first.getUrl(), first.getUrl(), second.getUrl()))
-                .build()) {
-            assertThatThrownBy(() -> await(verifying.submitPledge(createPledge(1))))
-                    .isInstanceOf(UnknownResultException.class)
-                    .hasMessageContaining("their responses differ");
-        }
-    }
-
-    @Test
-    void takesKeysFromTwoReplicasWhileTheThirdIsPaused() throws Exception {
-        var third = new FakeReplica(identity);
-        third.paused = true;
-        first.federationHandler = second.federationHandler = home::createFederation;
-        first.pledgeHandler = request -> certifyAcceptance(home, request);
-        try (var verifying = newDefaultBuilder()
-                .setUrls(List.of(first.getUrl(), third.getUrl(), second.getUrl()))
-                .build()) {
-            assertThat(await(verifying.submitPledge(createPledge(1))).hasReceipt())
-                    .isTrue();
-        } finally {
-            third.kill();
-        }
-    }
-
-    @Test
-    void takesKeysFromOneOfTwoUrlsUntilTheOtherContradictsThem() {
-        first.federationHandler = home::createFederation;
-        first.pledgeHandler = request -> certifyAcceptance(home, request);
-        second.federationHandler = ResponseValidationTest::throwFailure;
-        try (var verifying = newDefaultBuilder().build()) {
-            assertThat(await(verifying.submitPledge(createPledge(1))).hasReceipt())
-                    .isTrue();
-
-            second.federationHandler = Federation::getDefaultInstance;
-
-            assertThatThrownBy(() -> {
-                        while (!Thread.currentThread().isInterrupted()) {
-                            await(verifying.submitPledge(createPledge(1)));
-                        }
-                    })
-                    .isInstanceOf(UnknownResultException.class)
-                    .hasMessageContaining("their responses differ");
-        }
-    }
-
-    @Test
-    void takesKeysFromOneOfTwoUrlsBeforeTheTimeoutWhileTheOtherIsPaused() {
-        first.federationHandler = home::createFederation;
-        first.pledgeHandler = request -> certifyAcceptance(home, request);
-        second.paused = true;
-        try (var verifying = newDefaultBuilder()
-                .setFailoverTimeout(FAILOVER_TIMEOUT)
-                .setTimeout(Duration.ofHours(1))
-                .build()) {
-            assertThat(await(verifying.submitPledge(createPledge(1))).hasReceipt())
-                    .isTrue();
-        }
-    }
-
-    @Test
-    void takesNoKeysFromOneOfThreeUrls() throws Exception {
-        var third = new FakeReplica(identity);
-        first.federationHandler = home::createFederation;
-        first.pledgeHandler = request -> certifyAcceptance(home, request);
-        second.federationHandler = third.federationHandler = ResponseValidationTest::throwFailure;
-        try (var verifying = newDefaultBuilder()
-                .setUrls(List.of(first.getUrl(), second.getUrl(), third.getUrl()))
-                .build()) {
-            assertThatThrownBy(() -> await(verifying.submitPledge(createPledge(1))))
-                    .isInstanceOf(UnknownResultException.class)
-                    .hasMessageContainingAll("2 of the client's URLs", "the replica has failed");
-        } finally {
-            third.kill();
-        }
-    }
-
-    private static Federation throwFailure() {
-        throw ApiErrors.createException(ErrorCode.ERROR_CODE_INTERNAL, "the replica has failed");
-    }
-
-    @Test
     void returnsOnlyVerifiedTermsOfADeclinedPledge() {
         Pledge valid = certifyAcceptance(home, createPledge(1)).toBuilder()
                 .setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
@@ -184,9 +101,12 @@ class ResponseValidationTest extends TwoReplicaFixture {
                 .setEffectId("org-01:p1")
                 .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
                 .build();
-        try (var verifying = newBuilder().setFederation(home.createFederation()).build();
-                var withoutKeys = newBuilder()
-                        .setFederation(Federation.getDefaultInstance())
+        try (var verifying = newDefaultBuilder()
+                        .setFederation(home.createFederation())
+                        .build();
+                var withoutKeys = newDefaultBuilder()
+                        .setFederation(FEDERATION_WITHOUT_HOME)
+                        .setOrganization("org-02")
                         .build()) {
             first.effectResponse = valid.toBuilder().clearReceipt().build();
             assertThat(await(verifying.respondToEffect(request))).isEqualTo(valid);
@@ -197,24 +117,6 @@ class ResponseValidationTest extends TwoReplicaFixture {
 
             assertThat(List.of(await(verifying.respondToEffect(request)), await(withoutKeys.respondToEffect(request))))
                     .containsOnly(valid.toBuilder().clearReceipt().clearTerms().build());
-        }
-    }
-
-    @Test
-    void takesKeysFromReplicasThatReportDifferentAddresses() {
-        Federation.Builder corrected = home.createFederation().toBuilder();
-        corrected
-                .getOrganizationsBuilder(0)
-                .getKeySetBuilder()
-                .getMembersBuilder(0)
-                .setUrl("https://a.test:1")
-                .setPeerAddress("a.test:2");
-        first.federationHandler = home::createFederation;
-        second.federationHandler = corrected::build;
-        first.pledgeHandler = request -> certifyAcceptance(home, request);
-        try (var verifying = newDefaultBuilder().build()) {
-            assertThat(await(verifying.submitPledge(createPledge(1))).hasReceipt())
-                    .isTrue();
         }
     }
 
@@ -244,7 +146,8 @@ class ResponseValidationTest extends TwoReplicaFixture {
                 .setEffectId("org-01:p1")
                 .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
                 .build();
-        try (var verifying = newBuilder().setFederation(home.createFederation()).build()) {
+        try (var verifying =
+                newDefaultBuilder().setFederation(home.createFederation()).build()) {
             first.effectResponse = valid.toBuilder().clearReceipt().build();
             assertThat(await(verifying.respondToEffect(request))).isEqualTo(valid);
 
@@ -276,7 +179,9 @@ class ResponseValidationTest extends TwoReplicaFixture {
                         .setRefusal(refusal)
                         .build()))
                 .build();
-        try (var verifying = newBuilder().setFederation(home.createFederation()).build();
+        try (var verifying = newDefaultBuilder()
+                        .setFederation(home.createFederation())
+                        .build();
                 PledgeStream stream = verifying.openPledgeStream()) {
             for (Pledge valid : List.of(withdrawn, refused)) {
                 first.pledgeHandler = _ -> valid;

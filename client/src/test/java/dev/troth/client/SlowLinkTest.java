@@ -3,7 +3,6 @@ package dev.troth.client;
 import static dev.troth.client.TwoReplicaFixture.createPledge;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.proto.Federation;
 import dev.troth.proto.ListBlocksRequest;
 import io.grpc.Status;
 import java.net.URI;
@@ -124,11 +123,11 @@ class SlowLinkTest {
     private TrothClient createClient(Duration failoverTimeout, Duration timeout) {
         var pool = new ReplicaPool(
                 List.of(URI.create("https://first:1"), URI.create("https://second:1")),
-                (url, _) -> (url.getHost().equals("first") ? first : second).createConnection(),
-                scheduler,
+                new ChannelFactory(
+                        (url, _) -> (url.getHost().equals("first") ? first : second).createConnection(), scheduler),
+                null,
                 "secret",
                 failoverTimeout);
-        var checker = new ReceiptChecker(Federation.getDefaultInstance(), null);
-        return new TrothClient(pool, "secret", timeout, new HomeKeys(HomeKeys.Source.NONE, checker, _ -> checker));
+        return new TrothClient(pool, "secret", timeout, null);
     }
 }

@@ -236,10 +236,10 @@ class TrothClientTest extends TwoReplicaFixture {
         var sslContext = GrpcSslContexts.forClient()
                 .trustManager(authority.getCertificate())
                 .build();
-        var channel = new ReplicaChannel(
-                first.getUrl(),
-                () -> ReplicaChannel.createConnection(ReplicaChannel.parseUrl(first.getUrl()), sslContext, eventLoop),
-                Scheduler.SYSTEM);
+        var factory = new ChannelFactory(
+                (url, _) -> ReplicaChannel.createConnection(url, sslContext, eventLoop), Scheduler.SYSTEM);
+        ReplicaChannel channel =
+                factory.createChannel(ReplicaChannel.parseUrl(first.getUrl()), ReplicaChannel.Guard.NONE);
         var outcomes = new CountingListener<OutcomeBatch>();
         var status = new CountingListener<ReplicaStatus>();
         var eventLoopReleased = new CompletableFuture<Boolean>();
@@ -265,8 +265,7 @@ class TrothClientTest extends TwoReplicaFixture {
             assertThat(outcomes.received.availablePermits()).isZero();
         } finally {
             eventLoopReleased.complete(true);
-            channel.close();
-            channel.awaitClosed(Duration.ofSeconds(10));
+            factory.close();
             eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
         }
     }

@@ -4,6 +4,8 @@ import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiException;
 import io.netty.pkitesting.CertificateBuilder;
@@ -20,6 +22,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class TwoReplicaFixture {
     static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(480);
+    static final Federation FEDERATION_WITHOUT_HOME = Federation.newBuilder()
+            .addOrganizations(Organization.newBuilder().setId("org-02"))
+            .build();
 
     X509Bundle authority;
     X509Bundle identity;
@@ -59,6 +64,13 @@ abstract class TwoReplicaFixture {
 
     /** Its client never takes a slow machine for a silent replica. */
     TrothClientBuilder newDefaultBuilder() {
+        return newBuilderWithoutFederation()
+                .setFederation(new FakeHome().createFederation())
+                .setOrganization("org-01")
+                .disableMembershipCheck();
+    }
+
+    TrothClientBuilder newBuilderWithoutFederation() {
         return TrothClient.newBuilder()
                 .setUrls(List.of(first.getUrl(), second.getUrl()))
                 .setCaCertificate(authority.getCertificatePEM())

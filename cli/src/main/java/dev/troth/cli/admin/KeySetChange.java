@@ -26,7 +26,7 @@ abstract class KeySetChange extends ClientCommand {
 
     @Override
     protected final int execute(TrothClient client) throws VerificationException {
-        try (var group = new ReplicaGroup(connection, getOrganizationId())) {
+        try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
             ReplicaGroup.View view = group.fetchView();
             List<Member> members = computeMembers(view);
             long epoch = view.keySet().getEpoch();

@@ -67,7 +67,7 @@ public final class ReplicaCommand {
         protected int execute(TrothClient client) {
             Predicate<ReplicaGroup.View> allReady =
                     view -> view.statuses().keySet().stream().allMatch(view::isReady);
-            try (var group = new ReplicaGroup(connection, getOrganizationId())) {
+            try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
                 ReplicaGroup.View view = group.pollUntil(allReady, wait);
                 StatusText.print(List.copyOf(view.statuses().values()), json, getOut());
                 return allReady.test(view) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
@@ -299,6 +299,8 @@ public final class ReplicaCommand {
             try (TrothClient direct = connection
                     .createBuilder(getOrganizationId())
                     .setUrls(List.of(directory.readMember().getUrl()))
+                    // No majority may be running. The caller holds this replica's keys, and is on its host.
+                    .disableMembershipCheck()
                     .build()) {
                 ReplicaStatus status = declareForCurrentStart(direct, directory);
                 StatusText.print(List.of(status), json, getOut());

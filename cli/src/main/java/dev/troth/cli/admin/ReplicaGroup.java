@@ -1,10 +1,13 @@
 package dev.troth.cli.admin;
 
 import dev.troth.cli.common.ConnectionOptions;
+import dev.troth.client.MembershipView;
+import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.StatusClient;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -15,10 +18,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds an organization's current replicas, and the status of each. */
 final class ReplicaGroup implements AutoCloseable {
@@ -44,16 +51,28 @@ final class ReplicaGroup implements AutoCloseable {
     private final String organizationId;
     private final List<String> configuredUrls;
     private final String token;
-    private final StatusClient client;
+    private final ConnectionOptions connection;
+    private final TrothClient organization;
+    /** Null with --skip-membership-check. */
+    private @Nullable MembershipView membership;
 
-    ReplicaGroup(ConnectionOptions connection, String organizationId) {
+    private StatusClient client;
+
+    ReplicaGroup(ConnectionOptions connection, TrothClient organization, String organizationId) {
+        this.connection = connection;
+        this.organization = organization;
         this.organizationId = organizationId;
         this.configuredUrls = connection.listUrls(organizationId);
         this.token = connection.readToken(organizationId);
-        this.client = connection.createStatusClient(organizationId);
+        this.membership = connection.skipsMembershipCheck()
+                ? null
+                : organization.fetchMembership().join();
+        this.client = connection.createStatusClient(
+                organizationId, membership == null ? Set.of() : membership.formerMemberIds());
     }
 
     View fetchView() {
+        updateMembership();
         Map<String, ReplicaStatus> statusesByUrl = fetchStatuses();
         KeySet keySet = findLatestKeySet(statusesByUrl)
                 .orElseThrow(() -> ApiErrors.createException(
@@ -90,8 +109,9 @@ final class ReplicaGroup implements AutoCloseable {
 
     /** Returns each member's status, with the progress of a scrub that started at most {@code maxAge} ago. */
     List<ReplicaStatus> scrubArchives(List<Member> members, Duration maxAge) {
+        updateMembership();
         List<CompletableFuture<ReplicaStatus>> requests = members.stream()
-                .map(member -> client.scrubArchive(member.getUrl(), token, maxAge)
+                .map(member -> sendRequest(member.getUrl(), () -> client.scrubArchive(member.getUrl(), token, maxAge))
                         .thenApply(status -> StatusClient.attributeStatus(status, organizationId, member.getId())))
                 .toList();
         return requests.stream().map(CompletableFuture::join).toList();
@@ -100,10 +120,16 @@ final class ReplicaGroup implements AutoCloseable {
     /** Starts from the configured URLs, and follows the key set to replicas that were added since. */
     private Map<String, ReplicaStatus> fetchStatuses() {
         Map<String, ReplicaStatus> statusesByUrl = new LinkedHashMap<>();
-        List<String> urls = configuredUrls;
+        List<String> urls = Stream.concat(
+                        configuredUrls.stream(),
+                        membership == null
+                                ? Stream.of()
+                                : membership.keySet().getMembersList().stream().map(Member::getUrl))
+                .distinct()
+                .toList();
         while (!urls.isEmpty()) {
             Map<String, CompletableFuture<ReplicaStatus>> requests = new LinkedHashMap<>();
-            urls.forEach(url -> requests.put(url, client.fetchStatus(url, token)));
+            urls.forEach(url -> requests.put(url, sendRequest(url, () -> client.fetchStatus(url, token))));
             requests.forEach((url, request) -> statusesByUrl.put(url, request.join()));
             urls = findLatestKeySet(statusesByUrl).orElse(KeySet.getDefaultInstance()).getMembersList().stream()
                     .map(Member::getUrl)
@@ -113,7 +139,33 @@ final class ReplicaGroup implements AutoCloseable {
         return statusesByUrl;
     }
 
-    private static Optional<KeySet> findLatestKeySet(Map<String, ReplicaStatus> statusesByUrl) {
+    /** Replaces the HTTP client after a removal, because it may have a connection to the removed replica. */
+    private void updateMembership() {
+        if (membership != null) {
+            Set<String> previousIds = membership.formerMemberIds();
+            membership = organization.fetchMembership().join();
+            if (!membership.formerMemberIds().equals(previousIds)) {
+                client.close();
+                client = connection.createStatusClient(organizationId, membership.formerMemberIds());
+            }
+        }
+    }
+
+    private CompletableFuture<ReplicaStatus> sendRequest(
+            String url, Supplier<CompletableFuture<ReplicaStatus>> requestWithToken) {
+        return membership == null || membership.isConfirmed()
+                ? requestWithToken.get()
+                : client.fetchPublicStatus(
+                        url,
+                        "no majority confirms the members, so the token was not sent (see --skip-membership-check)");
+    }
+
+    private Optional<KeySet> findLatestKeySet(Map<String, ReplicaStatus> statusesByUrl) {
+        if (membership != null && !membership.isConfirmed()) {
+            boolean hasAnswer = statusesByUrl.values().stream()
+                    .anyMatch(status -> status.getRole() != ReplicaRole.REPLICA_ROLE_UNSPECIFIED);
+            return hasAnswer ? Optional.of(membership.keySet()) : Optional.empty();
+        }
         return statusesByUrl.values().stream()
                 .filter(ReplicaStatus::hasKeySet)
                 .map(ReplicaStatus::getKeySet)

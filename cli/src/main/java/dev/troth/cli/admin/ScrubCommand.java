@@ -35,7 +35,7 @@ final class ScrubCommand extends ClientCommand {
     @Override
     protected int execute(TrothClient client) {
         long startNanos = System.nanoTime();
-        try (var group = new ReplicaGroup(connection, getOrganizationId())) {
+        try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
             ReplicaGroup.View view = group.fetchView();
             List<Member> members = new ArrayList<>(view.keySet().getMembersList());
             if (excluded != null) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -56,6 +57,11 @@ public final class ConnectionOptions extends FederationOptions {
             description = "How long to retry a request. Default: ${DEFAULT-VALUE}.")
     Duration timeout = Duration.ZERO;
 
+    @Option(
+            names = "--skip-membership-check",
+            description = "Send the token without a majority's confirmation of the members, even to a removed replica.")
+    boolean skipsMembershipCheck;
+
     /** Connects to --organization or, without that option, to {@code impliedOrganizationId}. */
     public TrothClient connect(@Nullable String impliedOrganizationId) {
         return createBuilder(impliedOrganizationId).build();
@@ -65,13 +71,18 @@ public final class ConnectionOptions extends FederationOptions {
     public TrothClientBuilder createBuilder(@Nullable String impliedOrganizationId) {
         Federation federation = readFederation();
         Organization organization = findOrganization(federation, impliedOrganizationId);
-        return TrothClient.newBuilder()
+        TrothClientBuilder builder = TrothClient.newBuilder()
                 .setUrls(listUrls(organization.getId()))
-                .setCaCertificate(organization.getCaCertificate())
+                .setOrganization(organization.getId())
                 .setToken(readToken(organization.getId()))
                 .setFederation(federation)
                 .setTimeout(timeout)
                 .setFailoverTimeout(computeFailoverTimeout(timeout));
+        return skipsMembershipCheck ? builder.disableMembershipCheck() : builder;
+    }
+
+    public boolean skipsMembershipCheck() {
+        return skipsMembershipCheck;
     }
 
     static Duration computeFailoverTimeout(Duration timeout) {
@@ -90,9 +101,9 @@ public final class ConnectionOptions extends FederationOptions {
                         .toList();
     }
 
-    public StatusClient createStatusClient(String resolvedOrganizationId) {
+    public StatusClient createStatusClient(String resolvedOrganizationId, Set<String> formerMemberIds) {
         return new StatusClient(
-                findOrganization(readFederation(), resolvedOrganizationId).getCaCertificate());
+                findOrganization(readFederation(), resolvedOrganizationId).getCaCertificate(), formerMemberIds);
     }
 
     public Duration getTimeout() {

@@ -67,7 +67,7 @@ final class Demo implements AutoCloseable {
                     organization.id(),
                     TrothClient.newBuilder()
                             .setUrls(organization.getUrls())
-                            .setCaFile(cluster.getCaFile())
+                            .setOrganization(organization.id())
                             .setToken(organization.adminToken())
                             .setFederation(federation)
                             .setTimeout(Duration.ofMinutes(2))

@@ -28,14 +28,16 @@ class AgentRecoveryTest extends ScriptedAgentFixture {
 
     private final CompletableFuture<Boolean> overloaded = new CompletableFuture<>();
     private final CompletableFuture<Long> pledgedKw = new CompletableFuture<>();
-    private final CompletableFuture<String> answeredEffectId = new CompletableFuture<>();
+    private final CompletableFuture<String> effectResponse = new CompletableFuture<>();
 
     @Test
     void handlesLaterEffectsAndRounds(@TempDir Path directory) throws Exception {
         Files.write(directory.resolve("cursor"), new byte[1 << 20]);
         startAgent(directory);
 
-        assertThat(answeredEffectId.get()).isEqualTo("own:current");
+        assertThat(effectResponse.get())
+                .as("its pledge has no receipt")
+                .isEqualTo("own:current EFFECT_RESPONSE_DECLINED");
         assertThat(pledgedKw.get()).isEqualTo(39);
     }
 
@@ -93,7 +95,7 @@ class AgentRecoveryTest extends ScriptedAgentFixture {
 
     @Override
     public void respondToEffect(RespondToEffectRequest request, StreamObserver<Pledge> response) {
-        answeredEffectId.complete(request.getEffectId());
+        effectResponse.complete(request.getEffectId() + " " + request.getResponse());
         sendResponse(response, Pledge.getDefaultInstance());
     }
 

@@ -9,12 +9,10 @@ import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Pledge;
-import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
-import dev.troth.proto.WithdrawPledgeRequest;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
@@ -25,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,11 +37,6 @@ class AgentResourceTermsTest extends ScriptedAgentFixture {
     private final AtomicInteger resourceReadCount = new AtomicInteger();
     private final CompletableFuture<Long> pollWaitMillis = new CompletableFuture<>();
     private final CountDownLatch pledgeLatch = new CountDownLatch(EXPECTED_KW_BY_ROUND.size());
-
-    /** Selects a script with one round, in which the capacity falls to 0 after the pledge is accepted. */
-    private final AtomicBoolean isZeroCapacityScript = new AtomicBoolean();
-
-    private final CompletableFuture<Boolean> hasWithdrawn = new CompletableFuture<>();
 
     @Test
     void offersWhatTheCurrentTermsAllow(@TempDir Path directory) throws Exception {
@@ -70,23 +62,8 @@ class AgentResourceTermsTest extends ScriptedAgentFixture {
         assertThat(pollWaitMillis.get()).isLessThanOrEqualTo(1_000);
     }
 
-    @Test
-    @Tag("known-issue")
-    void keepsAPledgeWhoseOfferFallsToZero(@TempDir Path directory) throws Exception {
-        isZeroCapacityScript.set(true);
-        startAgent(directory);
-
-        assertThat(hasWithdrawn.get()).isFalse();
-        assertThat(pledgedKwByRound).isEqualTo(Map.of("own:zero", 40L));
-    }
-
     @Override
     public void getResource(GetResourceRequest request, StreamObserver<Resource> response) {
-        if (isZeroCapacityScript.get()) {
-            response.onNext(readZeroCapacityResource());
-            response.onCompleted();
-            return;
-        }
         resourceReadCount.incrementAndGet();
         boolean isChanged = hasProductChanged.get();
         var resource = Resource.newBuilder().setId("own:battery").setVersion(isChanged ? 2 : 1);
@@ -107,15 +84,6 @@ class AgentResourceTermsTest extends ScriptedAgentFixture {
 
     @Override
     public void listRoundUpdates(ListRoundUpdatesRequest request, StreamObserver<ListRoundUpdatesResponse> response) {
-        if (isZeroCapacityScript.get()) {
-            var page = ListRoundUpdatesResponse.newBuilder().setNextCursor("end");
-            if (request.getAfter().isEmpty()) {
-                addOpening(page, "own:zero", "shed", createWindow(0, 1));
-            }
-            response.onNext(page.build());
-            response.onCompleted();
-            return;
-        }
         hasProductChanged.set(true);
         if (request.getAfter().isEmpty()) {
             var page = ListRoundUpdatesResponse.newBuilder().setNextCursor("end");
@@ -140,37 +108,12 @@ class AgentResourceTermsTest extends ScriptedAgentFixture {
         if (pledgedKwByRound.put(request.getRoundId(), request.getTerms().getKw()) == null) {
             pledgeLatch.countDown();
         }
-        if (isZeroCapacityScript.get()) {
-            response.onNext(Pledge.newBuilder()
-                    .setStatus(PledgeStatus.PLEDGE_STATUS_ACCEPTED)
-                    .setTerms(request.getTerms())
-                    .build());
-            response.onCompleted();
-            return;
-        }
         response.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
     }
 
     /** Never answers. */
     @Override
-    public void withdrawPledge(WithdrawPledgeRequest request, StreamObserver<Pledge> response) {
-        hasWithdrawn.complete(true);
-    }
-
-    /** Never answers. */
-    @Override
     public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {}
-
-    private Resource readZeroCapacityResource() {
-        boolean hasPledge = !pledgedKwByRound.isEmpty();
-        // After the pledge, read 1 detects the change and read 2 starts a new attempt. Read 3 follows its completion.
-        if (hasPledge && resourceReadCount.incrementAndGet() == 3) {
-            hasWithdrawn.complete(false);
-        }
-        var resource = Resource.newBuilder().setId("own:battery").setVersion(hasPledge ? 2 : 1);
-        resource.getTermsBuilder().setCapacityKw(hasPledge ? 0 : 40).setProduct("shed");
-        return resource.build();
-    }
 
     private static void addOpening(
             ListRoundUpdatesResponse.Builder page, String roundId, String product, Window window) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -144,15 +145,73 @@ class ExampleAgentTest {
         }
     }
 
-    /** {@link #startAgent} ends {@code agent} after a timeout, which bounds the wait. */
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void withdrawsAPledgeWhoseOfferFallsToZeroAndPledgesAgain(String language, @TempDir Path directory)
+            throws Exception {
+        record Step(String product, int capacityKw, int expectedKw) {}
+        String name = "withdrawal-" + language;
+        var available = new Step(name, 50, 50);
+        var otherProduct = new Step("never-requested", 50, 0);
+        // The first step of a run precedes the agent's start.
+        List<List<Step>> runs = List.of(
+                List.of(available, new Step(name, 0, 0), available, otherProduct),
+                List.of(available),
+                List.of(otherProduct));
+        long deadlineMillis = System.currentTimeMillis() + 86_400_000;
+        var open = OpenRoundRequest.newBuilder().setName(name);
+        open.getTermsBuilder()
+                .setTargetKw(1)
+                .setProduct(name)
+                .setDeadlineMillis(deadlineMillis)
+                .getWindowBuilder()
+                .setStartMillis(deadlineMillis)
+                .setEndMillis(deadlineMillis + 3_600_000);
+        try (TrothClient client = createAdminClient()) {
+            await(client.openRound(open.build()));
+            Consumer<Step> putTerms = step -> await(client.prepareResourceUpdate(
+                            name,
+                            terms -> terms.setProduct(step.product())
+                                    .setCapacityKw(50)
+                                    .clearSchedule()
+                                    .addScheduleBuilder()
+                                    .setWindow(open.getTerms().getWindow())
+                                    .setCapacityKw(step.capacityKw()))
+                    .thenCompose(client::putResource));
+            for (List<Step> steps : runs) {
+                putTerms.accept(steps.getFirst());
+                Process agent = startAgent(
+                        cluster.getFederationFile(),
+                        language,
+                        HOME + ":" + name,
+                        adminToken,
+                        directory.resolve("cursor"));
+                try {
+                    for (Step step : steps) {
+                        putTerms.accept(step);
+                        awaitOnlyPledge(client, agent, name, step.expectedKw());
+                    }
+                } finally {
+                    agent.destroyForcibly().waitFor();
+                }
+            }
+            await(client.cancelRound(CancelRoundRequest.newBuilder()
+                    .setRoundId(HOME + ":" + name)
+                    .build()));
+        }
+    }
+
+    /** With an {@code expectedKw} of 0, it awaits no pledge. {@link #startAgent}'s timeout bounds the wait. */
     private static void awaitOnlyPledge(TrothClient client, Process agent, String resourceName, long expectedKw)
             throws InterruptedException {
         var request = GetResourceRequest.newBuilder().setName(resourceName).build();
         while (true) {
             List<EscrowHolder> holders = await(client.getResource(request)).getHoldersList();
-            if (holders.size() == 1
-                    && holders.getFirst().getKw() == expectedKw
-                    && !holders.getFirst().getPending()) {
+            if (expectedKw == 0
+                    ? holders.isEmpty()
+                    : holders.size() == 1
+                            && holders.getFirst().getKw() == expectedKw
+                            && !holders.getFirst().getPending()) {
                 return;
             }
             assertThat(agent.isAlive())
@@ -165,7 +224,7 @@ class ExampleAgentTest {
     private static TrothClient createAdminClient() {
         return TrothClient.newBuilder()
                 .setUrls(cluster.getOrganization(HOME).getUrls())
-                .setCaFile(cluster.getCaFile())
+                .setFederation(cluster.getFederation())
                 .setToken(adminToken)
                 .build();
     }

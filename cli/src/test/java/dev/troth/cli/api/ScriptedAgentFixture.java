@@ -1,17 +1,24 @@
 package dev.troth.cli.api;
 
+import dev.troth.ledger.key.MembershipChallenge;
+import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.proto.Federation;
+import dev.troth.proto.MembershipGrpc;
+import dev.troth.proto.MembershipProof;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.TrothGrpc;
 import io.grpc.Server;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -19,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 /** Runs the Java example agent against a replica that the subclass scripts. The federation has "own" and "lost". */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 abstract class ScriptedAgentFixture extends TrothGrpc.TrothImplBase {
+    private static final SigningKey KEY = SigningKey.generate(new Random(1));
+
     private Server server;
     private Process agent;
 
@@ -33,6 +42,7 @@ abstract class ScriptedAgentFixture extends TrothGrpc.TrothImplBase {
                                 identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
                         .build())
                 .addService(this)
+                .addService(new MembershipService())
                 .build()
                 .start();
         var federation = Federation.newBuilder();
@@ -43,6 +53,7 @@ abstract class ScriptedAgentFixture extends TrothGrpc.TrothImplBase {
                 .setCaCertificate(identity.getCertificatePEM())
                 .getKeySetBuilder()
                 .addMembersBuilder()
+                .setPublicKey(KEY.getPublicKey())
                 .setUrl("https://127.0.0.1:" + server.getPort());
         Path federationFile = directory.resolve("federation.json");
         ConfigFiles.writePublic(federationFile, federation);
@@ -54,5 +65,18 @@ abstract class ScriptedAgentFixture extends TrothGrpc.TrothImplBase {
     void stopAgent() throws InterruptedException {
         agent.destroyForcibly().waitFor();
         server.shutdownNow().awaitTermination();
+    }
+
+    /** The replica is its organization's only member. */
+    private static final class MembershipService extends MembershipGrpc.MembershipImplBase {
+        @Override
+        public void proveMembership(ProveMembershipRequest request, StreamObserver<MembershipProof> response) {
+            var proof = MembershipProof.newBuilder();
+            proof.addAttestationsBuilder()
+                    .getSignatureBuilder()
+                    .setSignature(KEY.signAttestation(new MembershipChallenge("", "own", request.getNonce()), 0));
+            response.onNext(proof.build());
+            response.onCompleted();
+        }
     }
 }

@@ -95,7 +95,8 @@ abstract class ConsoleScenario {
         ClusterOrganization organization = cluster.getOrganization(organizationId);
         return TrothClient.newBuilder()
                 .setUrls(organization.getUrls())
-                .setCaFile(cluster.getCaFile())
+                .setFederation(cluster.getFederation())
+                .setOrganization(organization.id())
                 .setToken(organization.adminToken())
                 .build();
     }

@@ -8,12 +8,14 @@ import dev.troth.openadr.dispatch.SignalFormat;
 import dev.troth.openadr.dispatch.VenSession;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
@@ -65,6 +67,11 @@ class OldReplicaProductTest {
                 .setCaCertificate(identity.getCertificatePEM())
                 .setToken("secret")
                 .setTimeout(Duration.ofMinutes(2))
+                .setFederation(Federation.newBuilder()
+                        .addOrganizations(Organization.newBuilder().setId("org-01"))
+                        .build())
+                .setOrganization("org-01")
+                .disableMembershipCheck()
                 .disableReceiptVerification()
                 .build()) {
             var format = new SignalFormat("absorb", "positive", Set.of());

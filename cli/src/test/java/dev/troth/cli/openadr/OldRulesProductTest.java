@@ -43,7 +43,8 @@ class OldRulesProductTest {
             ClusterOrganization organization = cluster.getOrganization("org-01");
             try (TrothClient client = TrothClient.newBuilder()
                     .setUrls(organization.getUrls())
-                    .setCaFile(cluster.getCaFile())
+                    .setFederation(cluster.getFederation())
+                    .setOrganization(organization.id())
                     .setToken(organization.adminToken())
                     .setTimeout(Duration.ofMinutes(2))
                     .build()) {

@@ -412,9 +412,7 @@ class OpenAdrTest {
     @Test
     void withholdsAnEffectWhoseOutcomeCannotBeVerified() throws Exception {
         issueEffect("s1", "saw", 0);
-        try (TrothClient client = createClientBuilder()
-                .setFederation(Federation.getDefaultInstance())
-                .build()) {
+        try (TrothClient client = createBuilderWithoutHomeKeys().build()) {
             server = VtnServer.start(writeConfig(describeVen("saw", "")), client, TIMEOUT);
 
             assertThat(ven.requestEvents("saw").listTexts("eventID")).isEmpty();
@@ -633,11 +631,14 @@ class OpenAdrTest {
     }
 
     private TrothClient createClientWithoutHomeKeys() {
-        return createClientBuilder()
-                .setToken(agentToken)
-                .setFederation(
-                        cluster.getFederation().toBuilder().clearOrganizations().build())
-                .build();
+        return createBuilderWithoutHomeKeys().setToken(agentToken).build();
+    }
+
+    /** The cluster's only organization is the home too, so the client's file lists it under another id. */
+    private TrothClientBuilder createBuilderWithoutHomeKeys() {
+        Federation.Builder federation = cluster.getFederation().toBuilder();
+        federation.getOrganizationsBuilder(0).setId("renamed");
+        return createClientBuilder().setFederation(federation.build()).disableMembershipCheck();
     }
 
     private static String describeVen(String resourceName, String moreFields) {

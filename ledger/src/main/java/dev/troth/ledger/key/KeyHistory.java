@@ -8,6 +8,8 @@ import dev.troth.proto.KeySet;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The verified key epochs of one organization, from the federation file's epoch 0. Immutable. */
 public final class KeyHistory {
@@ -36,6 +38,18 @@ public final class KeyHistory {
             history = history.append(epochEnd);
         }
         return history;
+    }
+
+    public KeySet getLatestKeySet() {
+        return epochs.getLast().keySet();
+    }
+
+    /** Returns the ids that an earlier key set lists and the latest does not. */
+    public Set<String> listFormerMemberIds() {
+        Set<String> ids = new TreeSet<>();
+        epochs.forEach(epoch -> epoch.keySet().getMembersList().forEach(member -> ids.add(member.getId())));
+        getLatestKeySet().getMembersList().forEach(member -> ids.remove(member.getId()));
+        return ids;
     }
 
     /** Returns this history extended by the certificate that ends its last epoch. */

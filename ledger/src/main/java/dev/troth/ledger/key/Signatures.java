@@ -37,6 +37,8 @@ final class Signatures {
 
     static final ByteString TIMED_DECLARATION_CONTEXT = ByteString.copyFromUtf8("troth.v1.TimedDeclaration\0");
 
+    static final ByteString EPOCH_ATTESTATION_CONTEXT = ByteString.copyFromUtf8("troth.v1.EpochAttestation\0");
+
     private static final int SIGNATURE_SIZE = 64;
     private static final String ALGORITHM = "Ed25519";
     private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b6570032100");

@@ -68,6 +68,10 @@ public final class SigningKey {
         return Signatures.sign(signer, Signatures.HEADER_CONTEXT.concat(headerBytes));
     }
 
+    public synchronized ByteString signAttestation(MembershipChallenge challenge, long epoch) {
+        return Signatures.sign(signer, challenge.encodeAttestation(epoch));
+    }
+
     /** Signs a serialized {@code RelayGrant}, which lets a third organization forward part of an incoming stream. */
     public synchronized ByteString signRelayGrant(ByteString grantBytes) {
         return Signatures.sign(signer, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes));

@@ -44,10 +44,12 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
@@ -159,6 +161,11 @@ public final class TrothService {
 
     public ApiMemory getMemory() {
         return memory;
+    }
+
+    /** Takes no token. */
+    public CompletableFuture<MembershipProof> proveMembership(ProveMembershipRequest request) {
+        return replica.proveMembership(request);
     }
 
     public boolean isServing() {

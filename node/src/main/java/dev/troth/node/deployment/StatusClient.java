@@ -5,25 +5,17 @@ import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.protocol.json.Json;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Asks individual replicas for their own status, once each, which a client with failover and retries cannot do. */
@@ -33,14 +25,32 @@ public final class StatusClient implements AutoCloseable {
     private static final int HTTP_UNAUTHORIZED = 401;
     private static final int HTTP_UNAVAILABLE = 503;
 
-    private final HttpClient client;
+    private final HttpsSender sender;
 
     public StatusClient(String caCertificatesPem) {
-        client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .sslContext(createSslContext(caCertificatesPem))
+        this(caCertificatesPem, Set.of());
+    }
+
+    /** Sends nothing to a server whose certificate names one of {@code formerMemberIds}. */
+    public StatusClient(String caCertificatesPem, Set<String> formerMemberIds) {
+        sender = new HttpsSender(caCertificatesPem, formerMemberIds, InetAddress::getAllByName);
+    }
+
+    /**
+     * Sends a placeholder for the token. A recovering replica still says what it waits for. Any other that answers gets the role
+     * UNKNOWN, and {@code explanation} as its wait reason.
+     */
+    public CompletableFuture<ReplicaStatus> fetchPublicStatus(String url, String explanation) {
+        ReplicaStatus unknown = ReplicaStatus.newBuilder()
+                .setRole(ReplicaRole.REPLICA_ROLE_UNKNOWN)
+                .setWaitReason(explanation)
                 .build();
+        return sendRequest(
+                url,
+                "/v1/status",
+                List.of("none"),
+                HttpRequest.newBuilder(),
+                status -> status.getWaitReason().contains(" is not ready: ") ? status : unknown);
     }
 
     /** Never fails: without an answer, the status holds only the cause, as its wait reason. */
@@ -50,7 +60,7 @@ public final class StatusClient implements AutoCloseable {
 
     /** Uses each of {@code tokens} only if the replica does not accept those before it. */
     CompletableFuture<ReplicaStatus> fetchStatus(String url, List<String> tokens) {
-        return sendRequest(url, "/v1/status", tokens, HttpRequest.newBuilder());
+        return sendRequest(url, "/v1/status", tokens, HttpRequest.newBuilder(), UnaryOperator.identity());
     }
 
     /** Like {@link #fetchStatus}, with the progress of a scrub of the archive that started at most {@code maxAge} ago. */
@@ -62,11 +72,16 @@ public final class StatusClient implements AutoCloseable {
                 List.of(token),
                 HttpRequest.newBuilder()
                         .header("Content-Type", "application/json")
-                        .POST(HttpRequest.BodyPublishers.ofString(body)));
+                        .POST(HttpRequest.BodyPublishers.ofString(body)),
+                UnaryOperator.identity());
     }
 
     private CompletableFuture<ReplicaStatus> sendRequest(
-            String url, String path, List<String> tokens, HttpRequest.Builder builder) {
+            String url,
+            String path,
+            List<String> tokens,
+            HttpRequest.Builder builder,
+            UnaryOperator<ReplicaStatus> answerMapper) {
         try {
             builder.uri(URI.create(url).resolve(path));
         } catch (IllegalArgumentException e) {
@@ -75,10 +90,10 @@ public final class StatusClient implements AutoCloseable {
         HttpRequest request = builder.setHeader("Authorization", "Bearer " + tokens.getFirst())
                 .timeout(REQUEST_TIMEOUT)
                 .build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        return sender.sendRequest(request)
                 .thenCompose(response -> response.statusCode() == HTTP_UNAUTHORIZED && tokens.size() > 1
-                        ? sendRequest(url, path, tokens.subList(1, tokens.size()), builder)
-                        : CompletableFuture.completedFuture(parseStatus(url, response)))
+                        ? sendRequest(url, path, tokens.subList(1, tokens.size()), builder, answerMapper)
+                        : CompletableFuture.completedFuture(answerMapper.apply(parseStatus(url, response))))
                 .exceptionally(
                         error -> createFailure(url, error instanceof CompletionException ? error.getCause() : error));
     }
@@ -120,26 +135,8 @@ public final class StatusClient implements AutoCloseable {
                 .build();
     }
 
-    private static SSLContext createSslContext(String caCertificatesPem) {
-        try (InputStream input = new ByteArrayInputStream(caCertificatesPem.getBytes(StandardCharsets.UTF_8))) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-            }
-            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trustManagers.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new DeploymentException("cannot load the CA certificates", e);
-        }
-    }
-
     @Override
     public void close() {
-        client.shutdownNow();
+        sender.close();
     }
 }

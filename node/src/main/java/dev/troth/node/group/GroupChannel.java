@@ -14,7 +14,8 @@ public enum GroupChannel {
     PEER_TUNNEL(10),
     RULES(11),
     /** Each message is a certificate that ends a key epoch. It is also accepted from a revoked replica. */
-    KEY_HISTORY(12);
+    KEY_HISTORY(12),
+    MEMBERSHIP(20);
 
     private final int code;
 

@@ -2,9 +2,9 @@ package dev.troth.node.process;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.ledger.key.ReplicaName;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
-import dev.troth.node.tls.ReplicaName;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

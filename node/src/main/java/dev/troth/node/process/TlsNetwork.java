@@ -1,12 +1,12 @@
 package dev.troth.node.process;
 
+import dev.troth.ledger.key.ReplicaName;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.tls.ExpiryClock;
 import dev.troth.node.tls.FederationTrustManager;
 import dev.troth.node.tls.ProvisionalTrust;
-import dev.troth.node.tls.ReplicaName;
 import dev.troth.node.tls.SocketLimiter;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.Federation;

@@ -12,6 +12,7 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.key.MembershipChallenge;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
@@ -25,6 +26,7 @@ import dev.troth.node.replica.admin.DiskDeclarations;
 import dev.troth.node.replica.admin.FormerMemberFilter;
 import dev.troth.node.replica.admin.KeyHistoryExchange;
 import dev.troth.node.replica.admin.KeySetGuard;
+import dev.troth.node.replica.admin.MembershipProver;
 import dev.troth.node.replica.admin.RulesActivator;
 import dev.troth.node.replica.admin.TokenLookup;
 import dev.troth.node.replica.archive.ArchiveRepair;
@@ -61,6 +63,8 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KeySetTraffic;
+import dev.troth.proto.MembershipProof;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RulesTraffic;
@@ -115,6 +119,7 @@ public final class Replica implements ReplicaService {
     private final OverdueEffectDecliner overdueEffects;
     private final KeySetGuard keySetGuard;
     private final TokenLookup tokenLookup;
+    private final MembershipProver membership;
     private final DiskDeclarations declarations;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
@@ -199,6 +204,12 @@ public final class Replica implements ReplicaService {
                 proposer::onSealed);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, waiters, readiness::isCaughtUp);
         tokenLookup = new TokenLookup(stages.publish(), links);
+        membership = new MembershipProver(
+                environment.createExecutor("membership"),
+                links,
+                signer,
+                nonce -> new MembershipChallenge(config.federation().getId(), config.organizationId(), nonce),
+                () -> history.getKeyHistory(config.organizationId()));
         declarations = new DiskDeclarations(
                 environment.openDisk(DiskDeclarations.DIRECTORY_NAME),
                 environment.getRandom(),
@@ -249,6 +260,7 @@ public final class Replica implements ReplicaService {
                 config.federation().getId(), config.organizationId(), links, history::getKeyHistory);
         links.setStaleRevocationListener(
                 (receiverId, epoch) -> transferExecutor.execute(() -> keyHistory.sendEpochEnds(receiverId, epoch)));
+        links.register(GroupChannel.MEMBERSHIP, membership::receiveTraffic);
         links.register(GroupChannel.KEY_HISTORY, keyHistory::receiveEpochEnd);
         registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), (senderId, traffic) -> {
             if (traffic.hasTokenLookup()) {
@@ -346,6 +358,11 @@ public final class Replica implements ReplicaService {
     @Override
     public CompletableFuture<Optional<Token>> findRemoteToken(ByteString secretHash) {
         return CompletableFuture.completedFuture(secretHash).thenComposeAsync(tokenLookup::findToken, stages.publish());
+    }
+
+    @Override
+    public CompletableFuture<MembershipProof> proveMembership(ProveMembershipRequest request) {
+        return membership.proveMembership(request);
     }
 
     @Override

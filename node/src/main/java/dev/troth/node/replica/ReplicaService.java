@@ -9,6 +9,8 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.MembershipProof;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Token;
 import java.time.Duration;
@@ -52,6 +54,9 @@ public interface ReplicaService {
 
     /** Asks the connected replicas for a token. It needs no leader, so the answer can be old. */
     CompletableFuture<Optional<Token>> findRemoteToken(ByteString secretHash);
+
+    /** Needs no leader, and completes on an executor of its own. */
+    CompletableFuture<MembershipProof> proveMembership(ProveMembershipRequest request);
 
     List<String> getFormerMemberIds();
 

@@ -1,5 +1,6 @@
 package dev.troth.node.tls;
 
+import dev.troth.ledger.key.ReplicaName;
 import dev.troth.ledger.key.TlsKeys;
 import dev.troth.protocol.Identifiers;
 import io.netty.util.NetUtil;

@@ -1,5 +1,6 @@
 package dev.troth.node.tls;
 
+import dev.troth.ledger.key.ReplicaName;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import java.security.GeneralSecurityException;

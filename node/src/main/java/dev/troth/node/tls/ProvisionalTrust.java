@@ -1,5 +1,6 @@
 package dev.troth.node.tls;
 
+import dev.troth.ledger.key.ReplicaName;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;

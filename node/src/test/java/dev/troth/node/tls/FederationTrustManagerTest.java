@@ -3,6 +3,7 @@ package dev.troth.node.tls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.ledger.key.ReplicaName;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import java.security.cert.CertificateException;

@@ -57,7 +57,8 @@ final class ClusterClients implements AutoCloseable {
     TrothClient createClient(ClusterOrganization organization, List<String> urls, Duration timeout) {
         return TrothClient.newBuilder()
                 .setUrls(urls)
-                .setCaFile(cluster.getCaFile())
+                .setFederation(cluster.getFederation())
+                .setOrganization(organization.id())
                 .setToken(organization.adminToken())
                 // The history checker compares every answer with the certified logs after the run.
                 .disableReceiptVerification()

@@ -21,6 +21,7 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.MembershipProto;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PutResourceRequest;
@@ -134,6 +135,12 @@ final class Endpoints {
             create("ListBlocks", GET, "/v1/blocks", ListBlocksRequest.getDefaultInstance(), TrothService::listBlocks));
 
     static final Route EXPORT_ROUND = new Route("ExportRound", GET, "/v1/rounds/{round_id}/bundle");
+
+    /** Takes no token. */
+    static final Route PROVE_MEMBERSHIP = new Route(
+            MembershipProto.getDescriptor().findServiceByName("Membership").findMethodByName("ProveMembership"),
+            GET,
+            "/v1/membership");
 
     private Endpoints() {}
 

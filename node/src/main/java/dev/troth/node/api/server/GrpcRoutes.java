@@ -9,7 +9,9 @@ import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.InputErrors;
@@ -38,7 +40,7 @@ import java.util.function.Function;
 
 /** Registers the gRPC methods. They take raw buffers, so that a malformed message gets an ApiError too. */
 final class GrpcRoutes {
-    /** The standard services need no token, so they must not buffer a large request. */
+    /** The standard services and Membership need no token, so they must not buffer a large request. */
     private static final int MAX_STANDARD_REQUEST_BYTES = 4 << 10;
 
     private final GrpcServer server;
@@ -74,7 +76,9 @@ final class GrpcRoutes {
                 "ServerReflectionInfo",
                 GrpcRoutes::encodeMessage,
                 GrpcRoutes::reflect);
-        return request -> (request.path().startsWith("/grpc.") ? standard : troth).handleRequest(request);
+        standard.add("troth.v1.Membership", "ProveMembership", GrpcRoutes::encodeMessage, standard::proveMembership);
+        String trothPrefix = "/" + Route.SERVICE.getFullName() + "/";
+        return request -> (request.path().startsWith(trothPrefix) ? troth : standard).handleRequest(request);
     }
 
     private void handleRequest(HttpServerRequest request) {
@@ -121,6 +125,12 @@ final class GrpcRoutes {
             call.reply(CompletableFuture.completedFuture(call.getResponses()
                     .reserve(HealthCheckResponse.newBuilder().setStatus(status).build())));
         });
+    }
+
+    private void proveMembership(GrpcCall<MembershipProof> call) {
+        call.readSingle(
+                ProveMembershipRequest.parser(),
+                request -> call.reply(service.proveMembership(request).thenApply(call.getResponses()::reserve)));
     }
 
     /** Reads the next request only once the last response has left. */

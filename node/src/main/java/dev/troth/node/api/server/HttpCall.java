@@ -13,6 +13,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
@@ -99,6 +100,19 @@ final class HttpCall {
                         sendError(Futures.toApiError(e));
                     }
                 }));
+    }
+
+    void serveMembership() {
+        Route route = Endpoints.PROVE_MEMBERSHIP;
+        Requests.continueOn(
+                context,
+                CompletableFuture.completedFuture(ProveMembershipRequest.newBuilder())
+                        .thenApply(builder ->
+                                parseRequest(route, builder, Buffer.buffer()).build())
+                        .thenCompose(service::proveMembership)
+                        .thenApply(responses::<Message>reserve),
+                response -> sendMessage(route, response),
+                this::sendError);
     }
 
     void serveMetrics(PrometheusMetrics metrics) {

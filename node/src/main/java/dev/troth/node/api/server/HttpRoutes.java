@@ -31,6 +31,7 @@ final class HttpRoutes {
             addRoute(router, endpoint.route(), routing -> new HttpCall(service, routing).serve(endpoint, metrics));
         }
         addRoute(router, Endpoints.EXPORT_ROUND, routing -> new HttpCall(service, routing).serveBundle());
+        addRoute(router, Endpoints.PROVE_MEMBERSHIP, routing -> new HttpCall(service, routing).serveMembership());
         router.get("/metrics").handler(routing -> new HttpCall(service, routing).serveMetrics(metrics));
         router.get("/openapi.json")
                 .handler(routing -> new HttpCall(service, routing)

@@ -27,6 +27,7 @@ final class OpenApiDocument {
         OpenApiDocument document = new OpenApiDocument();
         Endpoints.UNARY.forEach(endpoint -> document.addOperation(endpoint.route()));
         document.addOperation(Endpoints.EXPORT_ROUND);
+        document.addOperation(Endpoints.PROVE_MEMBERSHIP);
         return document.toJson().encodePrettily() + '\n';
     }
 
@@ -75,6 +76,9 @@ final class OpenApiDocument {
             }
         }
         JsonObject operation = JsonObject.of("operationId", route.rpc().getName(), "parameters", parameters);
+        if (route.equals(Endpoints.PROVE_MEMBERSHIP)) {
+            operation.put("security", new JsonArray());
+        }
         if (!bodyFields.isEmpty()) {
             operation.put(
                     "requestBody",

@@ -13,8 +13,10 @@ import java.util.stream.Stream;
 
 /** Answers gRPC server reflection requests from the compiled descriptors. */
 final class Reflection {
-    private static final List<ServiceDescriptor> SERVICES =
-            List.of(Route.SERVICE, HealthProto.getDescriptor().findServiceByName("Health"));
+    private static final List<ServiceDescriptor> SERVICES = List.of(
+            Route.SERVICE,
+            Endpoints.PROVE_MEMBERSHIP.rpc().getService(),
+            HealthProto.getDescriptor().findServiceByName("Health"));
 
     private Reflection() {}
 

@@ -7,6 +7,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.ReplicaSignature;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ public final class BlockSigner {
 
     @Nullable
     ReplicaSignature signHeader(KeySet keySet, ByteString headerBytes) {
+        return signAsMember(keySet, key -> key.signHeader(headerBytes));
+    }
+
+    /** Applies {@code operation} to this replica's key in {@code keySet}. Returns null if it has none. */
+    public @Nullable ReplicaSignature signAsMember(KeySet keySet, Function<SigningKey, ByteString> operation) {
         List<Member> members = keySet.getMembersList();
         for (int index = 0; index < members.size(); index++) {
             if (members.get(index).getId().equals(replicaId)) {
@@ -38,7 +44,7 @@ public final class BlockSigner {
                         ? null
                         : ReplicaSignature.newBuilder()
                                 .setMemberIndex(index)
-                                .setSignature(key.signHeader(headerBytes))
+                                .setSignature(operation.apply(key))
                                 .build();
             }
         }

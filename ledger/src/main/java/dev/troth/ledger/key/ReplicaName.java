@@ -1,4 +1,4 @@
-package dev.troth.node.tls;
+package dev.troth.ledger.key;
 
 import dev.troth.protocol.Identifiers;
 import java.security.cert.CertificateException;
@@ -9,6 +9,7 @@ import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.jspecify.annotations.Nullable;
 
 /** The replica that a certificate names: its subject is {@code O=organizationId, CN=replicaId}. */
 public record ReplicaName(String organizationId, String replicaId) {
@@ -17,11 +18,20 @@ public record ReplicaName(String organizationId, String replicaId) {
         return new ReplicaName(readOrganizationId(certificate), readIdentifier(certificate, BCStyle.CN));
     }
 
-    static String readOrganizationId(X509Certificate certificate) throws CertificateException {
+    /** Like {@link #fromCertificate}, but returns null for a subject of another form, such as a proxy's. */
+    public static @Nullable ReplicaName findInCertificate(X509Certificate certificate) {
+        try {
+            return fromCertificate(certificate);
+        } catch (CertificateException _) {
+            return null;
+        }
+    }
+
+    public static String readOrganizationId(X509Certificate certificate) throws CertificateException {
         return readIdentifier(certificate, BCStyle.O);
     }
 
-    static X500Name createSubject(String organizationId, String commonName) {
+    public static X500Name createSubject(String organizationId, String commonName) {
         return new X500NameBuilder()
                 .addRDN(BCStyle.O, organizationId)
                 .addRDN(BCStyle.CN, commonName)

@@ -1,0 +1,190 @@
+package dev.troth.client;
+
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.KeyHistory;
+import dev.troth.ledger.key.MembershipChallenge;
+import dev.troth.ledger.key.ReplicaName;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Member;
+import dev.troth.proto.MembershipGrpc;
+import dev.troth.proto.MembershipProof;
+import dev.troth.proto.ProveMembershipRequest;
+import io.grpc.CallCredentials;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.net.URI;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one nonce, and no token, to one replica. If that replica is slow or has no majority, it asks the client's other URLs
+ * and the latest members that it knows, and combines their answers. Thread-safe; it calls gRPC without its lock.
+ */
+final class MembershipFetch {
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+    record Context(Federation federation, String organizationId, List<URI> urls, ChannelFactory factory) {
+        /** Returns an empty string if the server's certificate names no replica of this organization, as a proxy's. */
+        String readReplicaId(CallCredentials.RequestInfo request) {
+            SSLSession session =
+                    Objects.requireNonNull(request.getTransportAttrs().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+            try {
+                var name = ReplicaName.findInCertificate((X509Certificate) session.getPeerCertificates()[0]);
+                return name != null && name.organizationId().equals(organizationId) ? name.replicaId() : "";
+            } catch (SSLPeerUnverifiedException e) {
+                throw new IllegalStateException("a TLS session has no server certificate", e);
+            }
+        }
+    }
+
+    /** {@code unconfirmedReason} is empty if a majority has attested the last epoch of {@code history}. */
+    record Result(KeyHistory history, String unconfirmedReason) {}
+
+    private final Context context;
+    private final ProveMembershipRequest request;
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    // Guarded by this.
+    private final AttestationTally tally;
+    private final Set<String> pendingUrls = new TreeSet<>();
+    private final Map<String, String> descriptionsByUrl = new TreeMap<>();
+
+    MembershipFetch(Context context, KeyHistory history) {
+        this.context = context;
+        this.request = ProveMembershipRequest.newBuilder()
+                .setNonce(UUID.randomUUID().toString())
+                .setKnownEpoch(history.getLatestKeySet().getEpoch())
+                .build();
+        var challenge =
+                new MembershipChallenge(context.federation().getId(), context.organizationId(), request.getNonce());
+        this.tally =
+                new AttestationTally(challenge, history, context.federation().getRulesVersion());
+    }
+
+    CompletableFuture<Result> getResult() {
+        return result;
+    }
+
+    void start(ReplicaChannel firstChannel, Duration hedgeDelay) {
+        Scheduler scheduler = context.factory().getScheduler();
+        if (markPending(firstChannel.getUrl())) {
+            scheduler.runLater(this::askOtherReplicas, hedgeDelay);
+            scheduler.runLater(this::finish, hedgeDelay.plus(SilenceCheck.NEW_CONNECTION_TIMEOUT));
+            sendRequest(firstChannel);
+        }
+    }
+
+    /** Completes the result with the answers so far. */
+    void finish() {
+        result.complete(createResult());
+    }
+
+    private synchronized Result createResult() {
+        return new Result(
+                tally.getHistory(),
+                tally.hasMajority()
+                        ? ""
+                        : tally.describeShortfall() + " (" + String.join("; ", descriptionsByUrl.values()) + ")");
+    }
+
+    private synchronized boolean markPending(String url) {
+        return !result.isDone()
+                && descriptionsByUrl.putIfAbsent(url, url + ": no answer") == null
+                && pendingUrls.add(url);
+    }
+
+    private void askOtherReplicas() {
+        List<String> urls;
+        boolean hasEnded;
+        synchronized (this) {
+            urls = Stream.concat(
+                            context.urls().stream().map(URI::toString),
+                            tally.getHistory().getLatestKeySet().getMembersList().stream()
+                                    .map(Member::getUrl))
+                    .filter(ReplicaChannel::isValidUrl)
+                    .filter(this::markPending)
+                    .toList();
+            hasEnded = tally.hasMajority() || pendingUrls.isEmpty();
+        }
+        if (hasEnded) {
+            finish();
+            return;
+        }
+        for (String url : urls) {
+            ReplicaChannel channel = context.factory().createChannel(URI.create(url), ReplicaChannel.Guard.NONE);
+            sendRequest(channel);
+            var _ = result.thenRun(channel::close);
+        }
+    }
+
+    private void sendRequest(ReplicaChannel channel) {
+        var attempt = new Attempt(channel.getUrl());
+        var call = channel.startAnonymousCall(
+                MembershipGrpc.getProveMembershipMethod(),
+                CallOptions.DEFAULT.withCallCredentials(attempt).withMaxInboundMessageSize(MAX_RESPONSE_BYTES),
+                attempt);
+        call.sendLast(request);
+        var _ = result.thenRun(() -> call.cancel("the membership request has ended"));
+    }
+
+    /** It is the call's credentials only to read the server's certificate. */
+    private final class Attempt extends CallCredentials implements ReplicaChannel.Listener<MembershipProof> {
+        private final String url;
+        private volatile @Nullable RequestInfo connection;
+        private String description = "no response message";
+
+        Attempt(String url) {
+            this.url = url;
+        }
+
+        @Override
+        public void applyRequestMetadata(RequestInfo requestInfo, Executor executor, MetadataApplier applier) {
+            connection = requestInfo;
+            applier.apply(new Metadata());
+        }
+
+        @Override
+        public void onMessage(MembershipProof proof) {
+            synchronized (MembershipFetch.this) {
+                try {
+                    tally.addProof(proof);
+                    description = "attestation_count=" + proof.getAttestationsCount();
+                } catch (VerificationException e) {
+                    description = String.valueOf(e.getMessage());
+                }
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            synchronized (MembershipFetch.this) {
+                if (status.getCode() == Status.Code.UNIMPLEMENTED && connection != null) {
+                    tally.addEarlierRelease(context.readReplicaId(connection));
+                    descriptionsByUrl.put(url, url + ": its release serves no membership proof");
+                } else if (status.isOk()) {
+                    descriptionsByUrl.put(url, url + ": " + description);
+                } else {
+                    descriptionsByUrl.put(
+                            url, CallErrors.toApiError(url, status, trailers).getMessage());
+                }
+                pendingUrls.remove(url);
+            }
+            askOtherReplicas();
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package dev.troth.client;
+
+import dev.troth.ledger.key.KeyHistory;
+import dev.troth.proto.Federation;
+import io.grpc.CallCredentials;
+import io.grpc.CallOptions;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.net.ConnectException;
+import java.net.URI;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds back each call, after its TLS handshake, until a majority has recently attested the organization's members. Fails it
+ * if the server's certificate names a former member. Thread-safe. See journal/sdk-trust-anchors.md.
+ */
+final class MembershipGuard implements ReplicaChannel.Guard {
+    /** From the creation of the nonce. */
+    static final Duration VALIDITY = Duration.ofSeconds(30);
+
+    static final Duration RENEWAL_AGE = Duration.ofSeconds(15);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(150);
+    /** No call waits for a renewal, so a slow link need not cost more connections. */
+    private static final Duration RENEWAL_HEDGE_DELAY = Duration.ofSeconds(2);
+
+    private record Confirmation(CompletableFuture<MembershipView> view, long startNanos) {}
+
+    private final MembershipFetch.Context context;
+    private final Scheduler scheduler;
+    private volatile @Nullable Confirmation confirmation;
+
+    // Guarded by this.
+    private KeyHistory history;
+    private @Nullable MembershipFetch openFetch;
+    private @Nullable CompletableFuture<MembershipView> lastResult;
+    private long lastEndNanos;
+    private boolean closed;
+
+    /** {@code history} has the epoch 0 of {@code organizationId}. */
+    MembershipGuard(
+            Federation federation, String organizationId, KeyHistory history, List<URI> urls, ChannelFactory factory) {
+        this.context = new MembershipFetch.Context(federation, organizationId, urls, factory);
+        this.scheduler = factory.getScheduler();
+        this.history = history;
+    }
+
+    @Override
+    public CallOptions guardCall(ReplicaChannel channel, CallOptions options) {
+        return options.withCallCredentials(new CallCredentials() {
+            @Override
+            public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
+                var _ = fetchView(channel).thenAccept(view -> decideCall(view, request, applier));
+            }
+        });
+    }
+
+    /** The types of the causes tell {@link CallErrors} that nothing was sent. */
+    private void decideCall(
+            MembershipView view, CallCredentials.RequestInfo request, CallCredentials.MetadataApplier applier) {
+        String replicaId = view.formerMemberIds().isEmpty() ? "" : context.readReplicaId(request);
+        if (view.formerMemberIds().contains(replicaId)) {
+            applier.fail(Status.UNAVAILABLE.withCause(new CertificateException("the token was not sent, because "
+                    + context.organizationId() + ":" + replicaId + " has been removed")));
+        } else if (!view.isConfirmed()) {
+            applier.fail(Status.UNAVAILABLE.withCause(
+                    new ConnectException("the token was not sent, because " + view.unconfirmedReason())));
+        } else {
+            applier.apply(new Metadata());
+        }
+    }
+
+    /** Asks {@code channel} first, if the last confirmation is too old. The future never fails. */
+    CompletableFuture<MembershipView> fetchView(ReplicaChannel channel) {
+        Confirmation current = confirmation;
+        long ageNanos = current == null ? Long.MAX_VALUE : scheduler.getNanos() - current.startNanos();
+        if (current == null || ageNanos >= VALIDITY.toNanos()) {
+            return startFetch(channel, HEDGE_DELAY);
+        }
+        if (ageNanos >= RENEWAL_AGE.toNanos()) {
+            var _ = startFetch(channel, RENEWAL_HEDGE_DELAY);
+        }
+        return current.view();
+    }
+
+    private CompletableFuture<MembershipView> startFetch(ReplicaChannel channel, Duration hedgeDelay) {
+        MembershipFetch fetch;
+        CompletableFuture<MembershipView> result;
+        synchronized (this) {
+            long nowNanos = scheduler.getNanos();
+            if (lastResult != null && (openFetch != null || nowNanos - lastEndNanos < RETRY_INTERVAL.toNanos())) {
+                return lastResult;
+            }
+            openFetch = fetch = new MembershipFetch(context, history);
+            lastResult = result = fetch.getResult().thenApply(fetched -> storeResult(fetched, nowNanos));
+            if (closed) {
+                fetch.finish();
+            }
+        }
+        fetch.start(channel, hedgeDelay);
+        return result;
+    }
+
+    private synchronized MembershipView storeResult(MembershipFetch.Result result, long startNanos) {
+        history = result.history();
+        openFetch = null;
+        lastEndNanos = scheduler.getNanos();
+        var view = createView(result.unconfirmedReason());
+        Confirmation previous = confirmation;
+        if (view.isConfirmed()) {
+            confirmation = new Confirmation(CompletableFuture.completedFuture(view), startNanos);
+        } else if (previous != null) {
+            // A certified removal applies at once, even without a majority's attestations.
+            confirmation = new Confirmation(CompletableFuture.completedFuture(createView("")), previous.startNanos());
+        }
+        return view;
+    }
+
+    private MembershipView createView(String unconfirmedReason) {
+        return new MembershipView(history.getLatestKeySet(), history.listFormerMemberIds(), unconfirmedReason);
+    }
+
+    /** gRPC closes no connection on which a call still waits for its credentials. */
+    void close() {
+        MembershipFetch fetch;
+        synchronized (this) {
+            closed = true;
+            fetch = openFetch;
+        }
+        if (fetch != null) {
+            fetch.finish();
+        }
+    }
+}

@@ -1,0 +1,374 @@
+package dev.troth.client;
+
+import static dev.troth.client.DefiniteResultTest.certifyAcceptance;
+import static dev.troth.client.TrothClient.await;
+import static dev.troth.client.TwoReplicaFixture.catchError;
+import static dev.troth.client.TwoReplicaFixture.createPledge;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.key.MembershipChallenge;
+import dev.troth.ledger.key.SigningKey;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Federation;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.MembershipProof;
+import dev.troth.proto.Organization;
+import io.grpc.Status;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Epoch 0 has the replicas 0, 1 and 2. In epoch 1, replica 3 has replaced replica 0. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TrustTest {
+    private final Random random = new Random(2);
+    private final List<SigningKey> keys =
+            Stream.generate(() -> SigningKey.generate(random)).limit(4).toList();
+    private final List<FakeReplica> replicas = new ArrayList<>();
+    private final ManualClock clock = new ManualClock();
+    private X509Bundle authority;
+    private FakeReplica removed;
+    private int initialRulesVersion = 3;
+
+    @BeforeEach
+    void startReplicas() throws Exception {
+        authority = TwoReplicaFixture.createAuthority();
+        for (int index = 0; index < keys.size(); index++) {
+            replicas.add(new FakeReplica(new CertificateBuilder()
+                    .subject("O=org-01, CN=replica-" + index)
+                    .addSanIpAddress("127.0.0.1")
+                    .buildIssuedBy(authority)));
+            serveProof(index, 1, 1, 2);
+        }
+        removed = replicas.getFirst();
+    }
+
+    @AfterEach
+    void stopReplicas() throws InterruptedException {
+        for (FakeReplica replica : replicas) {
+            replica.kill();
+        }
+    }
+
+    @Test
+    void requiresTheFederationFileAndOneOrganizationOfIt() {
+        var builder =
+                TrothClient.newBuilder().setUrls(List.of("https://127.0.0.1:1")).setToken("secret");
+
+        assertThatThrownBy(builder::build).hasMessageContaining("call setFederation");
+        assertThatThrownBy(builder.setFederation(createFederation())::build)
+                .hasMessageContaining("call setOrganization");
+        assertThatThrownBy(builder.setOrganization("org-09")::build).hasMessageContaining("organizationId=org-09");
+    }
+
+    @Test
+    void rejectsAReceiptUnderKeysThatItsOnlyReplicaReports() {
+        var impostor = new FakeHome();
+        replicas.get(1).federationHandler = impostor::createFederation;
+        replicas.get(1).pledgeHandler = request -> certifyAcceptance(impostor, request);
+        try (var client = newBuilder(1).build()) {
+            assertThatThrownBy(() -> await(client.submitPledge(createPledge(1))))
+                    .isInstanceOf(UnknownResultException.class)
+                    .hasMessageContaining("does not verify");
+        }
+    }
+
+    @Test
+    void sendsNoTokenToARemovedReplicaThatAttestsItsOldEpochTwice() {
+        serveProof(0, 0, 0, 0);
+        assertRemovalIsDetected();
+    }
+
+    @Test
+    void sendsNoTokenToARemovedReplicaThatReplaysAProof() {
+        removed.membershipHandler = _ -> createProof("an-earlier-nonce", 0, 0, 1, 2);
+        assertRemovalIsDetected();
+    }
+
+    @Test
+    void sendsNoTokenToARemovedReplicaThatRelaysTheCurrentProof() {
+        assertRemovalIsDetected();
+    }
+
+    @Test
+    void sendsNoTokenToARemovedReplicaThatRelabelsTheCurrentAttestations() {
+        removed.membershipHandler = request -> {
+            var proof = createProof(request.getNonce(), 1, 1, 2).toBuilder().clearKeyHistory();
+            proof.getAttestationsBuilderList()
+                    .forEach(attestation -> attestation
+                            .setEpoch(0)
+                            .getSignatureBuilder()
+                            .setMemberIndex(attestation.getSignature().getMemberIndex() + 1));
+            return proof.build();
+        };
+        assertRemovalIsDetected();
+    }
+
+    @Test
+    void sendsNoTokenToARemovedReplicaThatClaimsAnEarlierRelease() {
+        runEarlierRelease(0);
+        assertRemovalIsDetected();
+    }
+
+    @Test
+    void sendsNoTokenWhileOnlyAMinorityAnswers() throws InterruptedException {
+        serveProof(0, 0, 0);
+        replicas.get(1).membershipHandler = replicas.get(2).membershipHandler = _ -> {
+            throw Status.UNAVAILABLE.asRuntimeException();
+        };
+        try (var client = newBuilder(0).setTimeout(ManualClock.CALL_TIMEOUT).build()) {
+            var status = client.getStatus();
+            clock.expireCallAfterARetry();
+
+            assertThat(catchError(status).getMessage()).contains("the token was not sent", "only 1 of the 3 members");
+        }
+        assertThat(removed.receivedAuthorizations).isEmpty();
+    }
+
+    @Test
+    void combinesTheAttestationsOfReplicasThatCannotReachEachOther() {
+        IntStream.range(1, 4).forEach(index -> serveProof(index, 1, index));
+        serveProof(0, 0, 0);
+        assertServedBy(3);
+    }
+
+    @Test
+    void asksTheOtherReplicasWhileTheFirstIsPaused() {
+        replicas.get(1).paused = true;
+        try (var client = newBuilder(1).build()) {
+            assertThat(await(client.fetchMembership()).isConfirmed()).isTrue();
+        }
+    }
+
+    @Test
+    void failsOverWithoutAnotherProof() throws InterruptedException {
+        var requestCount = new AtomicInteger();
+        replicas.forEach(replica -> replica.membershipHandler = request -> {
+            requestCount.addAndGet((int) request.getKnownEpoch());
+            return createProof(request.getNonce(), 1, 1, 2);
+        });
+        try (var client = newBuilder(1, 2).build()) {
+            await(client.getStatus());
+            replicas.get(1).kill();
+
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+        }
+        assertThat(requestCount).as("requests after the first proof").hasValue(0);
+    }
+
+    @Test
+    void learnsOfARemovalOnceItsConfirmationHasExpiredAndNeverForgetsIt() {
+        IntStream.range(0, 4).forEach(index -> serveProof(index, 0, 0, 1));
+        try (var client = newBuilder(0).build()) {
+            await(client.getStatus());
+            IntStream.range(0, 4).forEach(index -> serveProof(index, 1, 1, 2));
+            clock.advanceTime(MembershipGuard.VALIDITY);
+            assertThat(catchError(client.withToken("later").getStatus()).getMessage())
+                    .contains("has been removed");
+
+            serveProof(0, 0, 0, 1);
+            clock.advanceTime(MembershipGuard.VALIDITY);
+            assertThat(catchError(client.withToken("later").getStatus()).getMessage())
+                    .contains("has been removed");
+        }
+        assertThat(removed.receivedAuthorizations).containsOnly("Bearer secret");
+    }
+
+    @Test
+    void delaysNoCallForARenewal() throws InterruptedException {
+        var renewals = new Semaphore(0);
+        var released = new CompletableFuture<MembershipProof>();
+        try (var client = newBuilder(1).build()) {
+            await(client.getStatus());
+            replicas.forEach(replica -> replica.membershipHandler = _ -> {
+                renewals.release();
+                return released.join();
+            });
+            clock.advanceTime(MembershipGuard.RENEWAL_AGE);
+
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+            renewals.acquire();
+        } finally {
+            released.complete(MembershipProof.getDefaultInstance());
+        }
+    }
+
+    @Test
+    void worksAtEveryStepOfARollingUpgrade() {
+        IntStream.range(0, 3).forEach(this::runEarlierRelease);
+        assertServedBy(0);
+        for (int index = 0; index < 3; index++) {
+            replicas.get(index).paused = true;
+            assertServedBy((index + 1) % 3);
+            assertServedBy((index + 2) % 3);
+            serveProof(index, 0, index);
+            replicas.get(index).paused = false;
+        }
+    }
+
+    @Test
+    void countsNoEarlierReleaseInAFederationThatNoneCanRun() {
+        initialRulesVersion = 4;
+        IntStream.range(0, 3).forEach(this::runEarlierRelease);
+        try (var client = newBuilder(0).build()) {
+            assertThat(await(client.fetchMembership()).unconfirmedReason()).contains("only 0 of the 3 members");
+        }
+    }
+
+    /** It passes only while its fault exists. See journal/sdk-trust-anchors.md. */
+    @Test
+    @Tag("known-issue")
+    void sendsItsTokenToARemovedReplicaWithAMajorityOfAnOldEpoch() {
+        serveProof(0, 0, 0, 1);
+        replicas.get(1).paused = replicas.get(2).paused = true;
+        assertServedBy(0);
+    }
+
+    private void assertRemovalIsDetected() {
+        try (var alone = newBuilder(0).build();
+                var client = newBuilder(0, 1).build();
+                var streaming = newBuilder(0, 1).disableReceiptVerification().build();
+                PledgeStream stream = streaming.openPledgeStream()) {
+            assertThatThrownBy(() -> await(alone.getStatus()))
+                    .hasMessageContaining("org-01:replica-0 has been removed");
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+            assertThat(stream.submit(createPledge(1)).join().isAccepted()).isTrue();
+        }
+        assertThat(removed.receivedAuthorizations).isEmpty();
+        assertThat(removed.receivedPledges).isEmpty();
+    }
+
+    private void assertServedBy(int index) {
+        try (var client = newBuilder(index).build()) {
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+        }
+        assertThat(replicas.get(index).receivedAuthorizations).contains("Bearer secret");
+    }
+
+    private TrothClientBuilder newBuilder(int... replicaIndexes) {
+        return TrothClient.newBuilder()
+                .setFederation(createFederation())
+                .setOrganization("org-01")
+                .setUrls(IntStream.of(replicaIndexes)
+                        .mapToObj(index -> replicas.get(index).getUrl())
+                        .toList())
+                .setScheduler(clock)
+                .setFailoverTimeout(Duration.ofHours(1))
+                .setToken("secret");
+    }
+
+    private void serveProof(int replicaIndex, int epoch, int... signerIndexes) {
+        replicas.get(replicaIndex).membershipHandler = request -> createProof(request.getNonce(), epoch, signerIndexes);
+    }
+
+    private void runEarlierRelease(int replicaIndex) {
+        replicas.get(replicaIndex).membershipHandler = _ -> {
+            throw Status.UNIMPLEMENTED.asRuntimeException();
+        };
+    }
+
+    private MembershipProof createProof(String nonce, int epoch, int... signerIndexes) {
+        var proof = MembershipProof.newBuilder();
+        if (epoch == 1) {
+            proof.addKeyHistory(certifyReplacement());
+        }
+        for (int index : signerIndexes) {
+            proof.addAttestationsBuilder()
+                    .setEpoch(epoch)
+                    .getSignatureBuilder()
+                    .setMemberIndex(index - epoch)
+                    .setSignature(
+                            keys.get(index).signAttestation(new MembershipChallenge("grid", "org-01", nonce), epoch));
+        }
+        return proof.build();
+    }
+
+    private Certificate certifyReplacement() {
+        ByteString header = BlockHeader.newBuilder()
+                .setFederationId("grid")
+                .setOrganizationId("org-01")
+                .setHeight(5)
+                .setNextKeySet(createKeySet(1))
+                .build()
+                .toByteString();
+        var certificate = Certificate.newBuilder().setHeader(header);
+        IntStream.of(1, 2)
+                .forEach(index -> certificate
+                        .addSignaturesBuilder()
+                        .setMemberIndex(index)
+                        .setSignature(keys.get(index).signHeader(header)));
+        return certificate.build();
+    }
+
+    private KeySet createKeySet(int epoch) {
+        var keySet = KeySet.newBuilder().setEpoch(epoch);
+        IntStream.range(epoch, epoch + 3)
+                .forEach(index -> keySet.addMembersBuilder()
+                        .setId("replica-" + index)
+                        .setUrl(replicas.get(index).getUrl())
+                        .setPublicKey(keys.get(index).getPublicKey()));
+        return keySet.build();
+    }
+
+    private Federation createFederation() {
+        return Federation.newBuilder()
+                .setId("grid")
+                .setRulesVersion(initialRulesVersion)
+                .addOrganizations(Organization.newBuilder()
+                        .setId("org-01")
+                        .setCaCertificate(authority.getCertificatePEM())
+                        .setKeySet(createKeySet(0)))
+                .build();
+    }
+
+    /** Its time advances only on request. Retries and hedged requests run in real time, and no timeout elapses by itself. */
+    private static final class ManualClock implements Scheduler {
+        static final Duration CALL_TIMEOUT = Duration.ofHours(1);
+
+        private final CompletableFuture<Runnable> callExpiry = new CompletableFuture<>();
+        private final Semaphore retries = new Semaphore(0);
+        private long nowNanos;
+
+        @Override
+        public synchronized long getNanos() {
+            return nowNanos;
+        }
+
+        synchronized void advanceTime(Duration duration) {
+            nowNanos += duration.toNanos();
+        }
+
+        void expireCallAfterARetry() throws InterruptedException {
+            retries.acquire();
+            callExpiry.join().run();
+        }
+
+        @Override
+        public Future<?> scheduleTask(Runnable task, Duration delay) {
+            if (delay.equals(CALL_TIMEOUT)) {
+                callExpiry.complete(task);
+            } else if (delay.toMillis() < 50) {
+                // Only a first backoff is shorter than the pool's check interval.
+                retries.release();
+            }
+            return delay.toSeconds() < 1 ? SYSTEM.scheduleTask(task, delay) : new CompletableFuture<>();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.troth.node.deployment;
+
+import dev.troth.ledger.key.ReplicaName;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** Sends an idempotent request to every address of its host, of which {@link HttpClient} alone would try only the first. */
+final class HttpsSender implements AutoCloseable {
+    interface Resolver {
+        InetAddress[] resolveHost(String host) throws IOException;
+    }
+
+    private final Resolver resolver;
+    private final SSLContext sslContext;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<List<SNIServerName>, HttpClient> clientsByServerNames = new ConcurrentHashMap<>();
+
+    HttpsSender(String caCertificatesPem, Set<String> formerMemberIds, Resolver resolver) {
+        this.resolver = resolver;
+        try (InputStream input = new ByteArrayInputStream(caCertificatesPem.getBytes(StandardCharsets.UTF_8))) {
+            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+            }
+            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trustManagers.init(trustStore);
+            var trust = new MemberTrustManager((X509TrustManager) trustManagers.getTrustManagers()[0], formerMemberIds);
+            sslContext = SSLContext.getInstance("TLS");
+            sslContext.init(null, new TrustManager[] {trust}, null);
+        } catch (IOException | GeneralSecurityException e) {
+            throw new DeploymentException("cannot load the CA certificates", e);
+        }
+    }
+
+    /** Completes with the first response, or with one address's failure if all fail. */
+    CompletableFuture<HttpResponse<byte[]>> sendRequest(HttpRequest request) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return executor.invokeAny(createAttempts(request));
+                    } catch (ExecutionException e) {
+                        throw new CompletionException(e.getCause());
+                    } catch (IOException | URISyntaxException | InterruptedException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                executor);
+    }
+
+    private List<Callable<HttpResponse<byte[]>>> createAttempts(HttpRequest request)
+            throws IOException, URISyntaxException {
+        URI uri = request.uri();
+        InetAddress[] addresses = resolver.resolveHost(uri.getHost());
+        if (addresses.length == 1) {
+            return List.of(createAttempt(request, List.of()));
+        }
+        List<Callable<HttpResponse<byte[]>>> attempts = new ArrayList<>();
+        for (InetAddress address : addresses) {
+            var direct =
+                    new URI(uri.getScheme(), null, address.getHostAddress(), uri.getPort(), uri.getPath(), null, null);
+            // JSSE compares the certificate with the server name, where there is one.
+            attempts.add(createAttempt(
+                    HttpRequest.newBuilder(request, (_, _) -> true).uri(direct).build(),
+                    List.of(new SNIHostName(uri.getHost()))));
+        }
+        return attempts;
+    }
+
+    private Callable<HttpResponse<byte[]>> createAttempt(HttpRequest request, List<SNIServerName> serverNames) {
+        HttpClient client = clientsByServerNames.computeIfAbsent(serverNames, this::createClient);
+        return () -> client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private HttpClient createClient(List<SNIServerName> serverNames) {
+        SSLParameters parameters = sslContext.getDefaultSSLParameters();
+        if (!serverNames.isEmpty()) {
+            parameters.setServerNames(serverNames);
+        }
+        return HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(sslContext)
+                .sslParameters(parameters)
+                .build();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        clientsByServerNames.values().forEach(HttpClient::shutdownNow);
+    }
+
+    /** JSSE adds the check of the host name to a trust manager of this type. */
+    private record MemberTrustManager(X509TrustManager delegate, Set<String> formerMemberIds)
+            implements X509TrustManager {
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+            delegate.checkServerTrusted(chain, authType);
+            ReplicaName name = ReplicaName.findInCertificate(chain[0]);
+            if (name != null && formerMemberIds.contains(name.replicaId())) {
+                throw new CertificateException(
+                        "the token was not sent, because " + name.replicaId() + " has been removed");
+            }
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+            delegate.checkClientTrusted(chain, authType);
+        }
+
+        @Override
+        public X509Certificate[] getAcceptedIssuers() {
+            return delegate.getAcceptedIssuers();
+        }
+    }
+}

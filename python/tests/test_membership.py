@@ -1,0 +1,129 @@
+"""Which servers get the token. Epoch 0 has the replicas 0, 1 and 2. In epoch 1, replica 3 has replaced replica 0."""
+
+import base64
+import http.client
+import json
+import ssl
+import unittest
+from collections.abc import Callable
+from typing import Any
+from unittest import mock
+from urllib.parse import parse_qs, urlsplit
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from troth import ApiError, Client, Federation
+
+KEYS = [Ed25519PrivateKey.from_private_bytes(bytes([index]) * 32) for index in range(4)]
+PUBLIC_KEYS = [key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw) for key in KEYS]
+URLS = [f"https://replica-{index}:1" for index in range(4)]
+# Takes the nonce and `known_epoch`. None stands for a release without proofs.
+ProofHandler = Callable[[str, int], Any] | None
+
+
+def encode_base64(data: bytes) -> str:
+    return base64.b64encode(data).decode()
+
+
+def encode_field(number: int, value: bytes) -> bytes:
+    return bytes([number << 3 | 2, len(value) & 0x7F | 0x80, len(value) >> 7]) + value
+
+
+def sign_message(index: int, epoch: int, message: bytes) -> dict[str, Any]:
+    return {"member_index": index - epoch, "signature": encode_base64(KEYS[index].sign(message))}
+
+
+def certify_replacement() -> dict[str, Any]:
+    members = [encode_field(1, b"replica-%d" % index) + encode_field(2, PUBLIC_KEYS[index]) for index in (1, 2, 3)]
+    key_set = b"\x08\x01" + b"".join(encode_field(2, member) for member in members)
+    header = encode_field(1, b"grid") + encode_field(2, b"org-01") + encode_field(12, key_set)
+    signatures = [sign_message(index, 0, b"troth.v1.BlockHeader\0" + header) for index in (1, 2)]
+    return {"header": encode_base64(header), "signatures": signatures}
+
+
+def serve_proof(epoch: int, *signer_indexes: int) -> Callable[[str, int], Any]:
+    def create_proof(nonce: str, known_epoch: int) -> dict[str, Any]:
+        message = "\0".join(["troth.v1.EpochAttestation", "grid", "org-01", str(epoch), nonce]).encode()
+        attestations = [{"epoch": epoch, "signature": sign_message(index, epoch, message)} for index in signer_indexes]
+        return {"key_history": [certify_replacement()][known_epoch:epoch], "attestations": attestations}
+
+    return create_proof
+
+
+class MembershipTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.clock = self.enterContext(mock.patch("time.monotonic", return_value=0))
+        self.enterContext(mock.patch("time.sleep", self.advance_time))
+        self.enterContext(mock.patch.object(ssl, "create_default_context"))
+        self.enterContext(mock.patch.object(http.client, "HTTPSConnection", self.create_connection))
+        self.handlers: list[ProofHandler] = [serve_proof(1, 1, 2)] * 4
+        self.token_receivers: list[int] = []
+
+    def advance_time(self, seconds: float) -> None:
+        self.clock.return_value += seconds
+
+    def create_connection(self, address: str, **_: object) -> mock.Mock:
+        index = URLS.index(f"https://{address}")
+        subject = [[("organizationName", "org-01")], [("commonName", f"replica-{index}")]]
+        connection = mock.Mock(sock=mock.Mock(getpeercert=lambda: {"subject": subject}, gettimeout=lambda: 1))
+
+        def send_request(_method: str, target: str, _body: object = None, headers: Any = ()) -> None:
+            status, document = 200, {"id": "org-01:battery"}
+            if "Authorization" in headers:
+                self.token_receivers.append(index)
+            elif handler := self.handlers[index]:
+                query = parse_qs(urlsplit(target).query)
+                document = handler(query["nonce"][0], int(query["known_epoch"][0]))
+            else:
+                status = 404
+            connection.getresponse.return_value = mock.Mock(status=status, read=lambda *_: json.dumps(document))
+
+        connection.request = send_request
+        return connection
+
+    def create_client(self, *indexes: int, rules_version: int = 3) -> Client:
+        members = [
+            {"id": f"replica-{index}", "public_key": encode_base64(PUBLIC_KEYS[index]), "url": URLS[index]}
+            for index in range(3)
+        ]
+        organization = {"id": "org-01", "key_set": {"members": members}}
+        federation = Federation({"id": "grid", "rules_version": rules_version, "organizations": [organization]})
+        return Client(federation, "org-01", "secret", urls=[URLS[index] for index in indexes], failover_timeout=3600)
+
+    def test_sends_no_token_to_removed_replica(self) -> None:
+        behaviors: dict[str, ProofHandler] = {
+            "relays the current proof": serve_proof(1, 1, 2),
+            "attests its epoch twice": serve_proof(0, 0, 0),
+            "replays a proof": lambda *_: serve_proof(0, 0, 1, 2)("earlier-nonce", 0),
+            "claims an earlier release": None,
+            "returns no object": lambda *_: [],
+            "returns a malformed certificate": lambda *_: {"key_history": [{"header": "/w=="}]},
+        }
+        for behavior, handler in behaviors.items():
+            with self.subTest(behavior):
+                self.handlers[0] = handler
+                self.assertRaisesRegex(ApiError, "replica-0 has been removed", self.create_client(0).get_resource, "b")
+                self.create_client(0, 1).get_resource("battery")
+                self.assertEqual(set(self.token_receivers), {1})
+
+    def test_sends_no_token_while_only_minority_answers(self) -> None:
+        self.handlers = [serve_proof(0, 0), *[mock.Mock(side_effect=ConnectionRefusedError)] * 3]
+        self.assertRaisesRegex(ApiError, "only 1 of the 3 members", self.create_client(0).get_resource, "battery")
+        self.assertEqual(self.token_receivers, [])
+
+    def test_learns_of_removal_after_30_seconds_and_never_forgets_it(self) -> None:
+        client = self.create_client(0)
+        self.handlers[0] = serve_proof(0, 0, 1)
+        client.get_resource("battery")
+        for handler in (serve_proof(0, 0), serve_proof(0, 0, 1)):
+            self.handlers[0] = handler
+            self.advance_time(30)
+            self.assertRaisesRegex(ApiError, "has been removed", client.get_resource, "battery")
+        self.assertEqual(self.token_receivers, [0])
+
+    def test_counts_earlier_release_only_if_it_can_run_the_federation(self) -> None:
+        self.handlers = [None, serve_proof(0, 1), mock.Mock(side_effect=ConnectionRefusedError)]
+        self.assertRaisesRegex(ApiError, "only 1 of", self.create_client(0, rules_version=4).get_resource, "battery")
+        self.create_client(0).get_resource("battery")
+        self.assertEqual(self.token_receivers, [0])

@@ -1,0 +1,146 @@
+"""The check that a server is not a removed replica, before it gets a token (docs/formats.md, "Membership proofs")."""
+
+import http.client
+import json
+import math
+import secrets
+import ssl
+import threading
+import time
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from typing import Any
+from urllib.parse import urlsplit
+
+from ._ed25519 import is_valid_signature
+from ._proof_json import JsonObject, get_bytes, get_object, get_objects, get_uint, require
+from .errors import VerificationError
+from .federation import Federation, KeyHistory
+
+_VALIDITY_SECONDS = 30.0
+# A replica waits this long, plus a round trip, for the other members' attestations.
+_SERVER_WAIT_SECONDS = 0.5
+_MAX_RESPONSE_BYTES = 16 << 20
+# Every release that can execute this rules version serves membership proofs.
+_FIRST_RULES_VERSION_WITH_PROOFS = 4
+
+ConnectionFactory = Callable[[str, float], http.client.HTTPSConnection]
+
+
+class MembershipGuard:
+    """Keeps the key history of the client's organization, and when a majority last attested its end. Thread-safe."""
+
+    def __init__(
+        self,
+        federation: Federation,
+        organization_id: str,
+        addresses: Sequence[str],
+        create_connection: ConnectionFactory,
+    ) -> None:
+        self._history = KeyHistory(federation, organization_id)
+        self._addresses = addresses
+        self._create_connection = create_connection
+        self._lock = threading.Lock()
+        self._valid_until = -math.inf
+        self._failure_times: dict[str, float] = {}
+
+    def require_member(self, address: str, server: ssl.SSLSocket, deadline: float) -> None:
+        """Raises `ConnectionError` unless `server`, which is connected to `address`, may get a token."""
+        if not self._lock.acquire(timeout=max(0, min(deadline - time.monotonic(), threading.TIMEOUT_MAX))):
+            raise ConnectionError("the token was not sent, because the membership proof is late")
+        try:
+            shortfall = self._renew_confirmation(address, deadline) if time.monotonic() >= self._valid_until else None
+            replica_id = _read_replica_id(server, self._history.organization_id)
+            if replica_id in self._history.former_member_ids:
+                raise ConnectionError(f"the token was not sent, because {replica_id} has been removed")
+            if shortfall:
+                raise ConnectionError(f"the token was not sent, because {shortfall}")
+        finally:
+            self._lock.release()
+
+    def _renew_confirmation(self, first_address: str, deadline: float) -> str | None:
+        """Asks one replica after another until a majority has answered. Returns None then, and otherwise the reason."""
+        start_time = time.monotonic()
+        tally = _AttestationTally(self._history)
+        descriptions: dict[str, str] = {}
+        candidates = [first_address]
+        while candidates and (remaining := deadline - time.monotonic()) > 0:
+            address = min(candidates, key=lambda candidate: self._failure_times.get(candidate, -math.inf))
+            try:
+                descriptions[address] = self._request_proof(address, tally, remaining)
+            except (OSError, http.client.HTTPException, ValueError, RecursionError, VerificationError) as error:
+                descriptions[address] = repr(error)
+                self._failure_times[address] = time.monotonic()
+            if tally.count_members() > len(self._history.key_set.member_ids) // 2:
+                self._valid_until = start_time + _VALIDITY_SECONDS
+                return None
+            known = [*self._addresses, *(urlsplit(url).netloc for url in self._history.key_set.urls)]
+            candidates = [candidate for candidate in known if candidate and candidate not in descriptions]
+        key_set = self._history.key_set
+        return (
+            f"only {tally.count_members()} of the {len(key_set.member_ids)} members of"
+            f" {self._history.organization_id} confirmed key epoch {key_set.epoch}: {descriptions}"
+        )
+
+    def _request_proof(self, address: str, tally: "_AttestationTally", timeout: float) -> str:
+        """Adds the answer of `address` to `tally`, and returns its description."""
+        with closing(self._create_connection(address, timeout)) as connection:
+            connection.connect()
+            replica_id = _read_replica_id(connection.sock, self._history.organization_id)
+            connection.sock.settimeout(min(timeout, connection.sock.gettimeout() + _SERVER_WAIT_SECONDS))
+            connection.request("GET", f"/v1/membership?nonce={tally.nonce}&known_epoch={self._history.key_set.epoch}")
+            response = connection.getresponse()
+            body = response.read(_MAX_RESPONSE_BYTES)
+        if response.status == 404:
+            tally.add_earlier_release(replica_id)
+            return "its release serves no membership proof"
+        require(response.status == 200, f"HTTP {response.status}")
+        proof = json.loads(body)
+        require(isinstance(proof, dict), "the response is not a JSON object")
+        for epoch_end in get_objects(proof, "key_history"):
+            self._history.append_epoch_end(epoch_end)
+        attestations = get_objects(proof, "attestations")
+        tally.add_attestations(attestations)
+        return f"attestation_count={len(attestations)}"
+
+
+class _AttestationTally:
+    """Counts the members of the latest key set of `history` that have answered one nonce."""
+
+    def __init__(self, history: KeyHistory) -> None:
+        self.nonce = secrets.token_hex(16)
+        self._history = history
+        self._attestations: set[tuple[int, int, bytes]] = set()
+        self._earlier_release_ids: set[str | None] = set()
+
+    def add_attestations(self, attestations: Sequence[JsonObject]) -> None:
+        require(len(attestations) <= 5, f"the response has {len(attestations)} attestations, expected at most 5")
+        for attestation in attestations:
+            signature = get_object(attestation, "signature")
+            index = get_uint(signature, "member_index", 32)
+            self._attestations.add((get_uint(attestation, "epoch", 64), index, get_bytes(signature, "signature")))
+
+    def add_earlier_release(self, replica_id: str | None) -> None:
+        """Records that the holder of the TLS key of `replica_id` serves no proof, which counts as its attestation."""
+        if self._history.federation.rules_version < _FIRST_RULES_VERSION_WITH_PROOFS:
+            self._earlier_release_ids.add(replica_id)
+
+    def count_members(self) -> int:
+        history, key_set = self._history, self._history.key_set
+        fields = ["troth.v1.EpochAttestation", history.federation.id, history.organization_id, str(key_set.epoch)]
+        message = "\0".join([*fields, self.nonce]).encode()
+        signer_ids = {
+            key_set.member_ids[index]
+            for epoch, index, signature in self._attestations
+            if epoch == key_set.epoch
+            and index < len(key_set.member_ids)
+            and is_valid_signature(key_set.public_keys[index], signature, message)
+        }
+        return len(signer_ids | self._earlier_release_ids.intersection(key_set.member_ids))
+
+
+def _read_replica_id(server: ssl.SSLSocket, organization_id: str) -> str | None:
+    """Returns None if the certificate of `server` names no replica of `organization_id`, as a proxy's."""
+    certificate: Any = server.getpeercert()
+    subject: dict[str, str] = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
+    return subject.get("commonName") if subject.get("organizationName") == organization_id else None
