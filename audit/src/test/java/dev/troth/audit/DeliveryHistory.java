@@ -33,12 +33,12 @@ public final class DeliveryHistory extends ScriptedHistory {
         return run(Rules.NEWEST, _ -> {});
     }
 
-    /** Starts with version 1. The home of most rounds, a, upgrades last, so the others have its rounds in newer blocks. */
-    static DeliveryHistory runWithUpgrades() {
+    /** Upgrades by one version. The home of most rounds, a, upgrades last, so the others have its rounds in newer blocks. */
+    static DeliveryHistory runWithUpgrades(Rules initialRules) {
         Map<String, Integer> upgradeHeights = Map.of("a", 80, "b", 3, "c", 8);
-        return run(Rules.VERSION_1, organization -> {
+        return run(initialRules, organization -> {
             if (organization.getBlocks().size() >= upgradeHeights.get(organization.getId())) {
-                organization.rules = Rules.VERSION_2;
+                organization.rules = initialRules.findNext();
             }
         });
     }

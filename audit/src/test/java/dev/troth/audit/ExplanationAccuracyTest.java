@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ExplanationAccuracyTest {
     static Stream<ScriptedHistory> createHistories() {
         return Stream.concat(
-                Stream.of(DeliveryHistory.runWithUpgrades()),
+                Stream.of(DeliveryHistory.runWithUpgrades(Rules.VERSION_1)),
                 Stream.of(Rules.values())
                         .flatMap(rules -> Stream.of(
                                 ClosingHistory.run(rules),

@@ -18,9 +18,6 @@ public final class Fixtures {
     public static final Path BUNDLE_FILE = DIRECTORY.resolve("evening-peak.bundle");
     public static final Path PLEDGE_FILE = DIRECTORY.resolve("pledge.json");
     static final Path CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-1-closing");
-    static final Path DELIVERY_DIRECTORY = DIRECTORY.resolveSibling("rules-2");
-    static final Path VERSION_2_CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-2-closing");
-    static final Path UPGRADE_DIRECTORY = DIRECTORY.resolveSibling("rules-1-to-2");
 
     private Fixtures() {}
 
@@ -60,27 +57,36 @@ public final class Fixtures {
                     ClosingHistory.CAPPED_ROUND,
                     ClosingHistory.PARKED_ROUND);
         }
-        if (Files.notExists(DELIVERY_DIRECTORY)) {
+        writeMissingFixtures(Rules.VERSION_1, Rules.VERSION_2);
+        writeMissingFixtures(Rules.VERSION_2, Rules.VERSION_3);
+    }
+
+    private static void writeMissingFixtures(Rules previousRules, Rules rules) throws IOException {
+        Path deliveryDirectory = DIRECTORY.resolveSibling("rules-" + rules.getVersion());
+        Path closingDirectory = DIRECTORY.resolveSibling("rules-" + rules.getVersion() + "-closing");
+        Path upgradeDirectory =
+                DIRECTORY.resolveSibling("rules-" + previousRules.getVersion() + "-to-" + rules.getVersion());
+        if (Files.notExists(deliveryDirectory)) {
             writeHistory(
-                    DELIVERY_DIRECTORY,
-                    DeliveryHistory.run(Rules.VERSION_2, _ -> {}),
+                    deliveryDirectory,
+                    DeliveryHistory.run(rules, _ -> {}),
                     DeliveryHistory.DECLINED_ROUND,
                     DeliveryHistory.STALE_ROUND,
                     "a:deferred",
                     "a:too-late",
                     "c:early");
         }
-        if (Files.notExists(VERSION_2_CLOSING_DIRECTORY)) {
+        if (Files.notExists(closingDirectory)) {
             writeHistory(
-                    VERSION_2_CLOSING_DIRECTORY,
-                    ClosingHistory.run(Rules.VERSION_2),
+                    closingDirectory,
+                    ClosingHistory.run(rules),
                     ClosingHistory.CAPPED_ROUND,
                     ClosingHistory.PARKED_ROUND);
         }
-        if (Files.notExists(UPGRADE_DIRECTORY)) {
+        if (Files.notExists(upgradeDirectory)) {
             writeHistory(
-                    UPGRADE_DIRECTORY,
-                    DeliveryHistory.runWithUpgrades(),
+                    upgradeDirectory,
+                    DeliveryHistory.runWithUpgrades(previousRules),
                     "a:deferred",
                     "a:expired",
                     "a:too-late",

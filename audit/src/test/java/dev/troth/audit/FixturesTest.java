@@ -66,8 +66,15 @@ class FixturesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"rules-2, 12, 14, 3, 5", "rules-2-closing, 10, 9, 0, 2", "rules-1-to-2, 12, 17, 3, 4"})
-    void auditsTheArchivesAndBundlesOfVersion2(
+    @CsvSource({
+        "rules-2, 12, 14, 3, 5",
+        "rules-2-closing, 10, 9, 0, 2",
+        "rules-1-to-2, 12, 17, 3, 4",
+        "rules-3, 12, 14, 3, 5",
+        "rules-3-closing, 10, 9, 0, 2",
+        "rules-2-to-3, 12, 14, 3, 4"
+    })
+    void auditsTheArchivesAndBundlesOfLaterVersions(
             String name, int roundCount, int effectCount, int unissuedCount, int bundleCount) throws Exception {
         Path directory = Fixtures.DIRECTORY.resolveSibling(name);
         List<Path> bundleFiles;

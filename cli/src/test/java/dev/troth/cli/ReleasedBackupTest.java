@@ -14,31 +14,36 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Release 0.2.0 wrote the backup in two runs, before and after a key rotation. The fixture never changes. */
+/** Each release wrote its backup in two runs, before and after a key rotation. The fixtures never change. */
 class ReleasedBackupTest {
-    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/backup-0.2.0");
-
-    @Test
-    void restoresAndReplaysToTheStateThatTheReleaseComputed(@TempDir Path directory) throws IOException {
-        copyFixture(directory);
+    @ParameterizedTest
+    @CsvSource({
+        "0.2.0, 27, bf42c6dcf44b0ebce32dd2eb5368a885fe536f4b3b2c068b6604d7c31aecee77,"
+                + " b8df0858283679906fa1dfe2026d17e56ef194fd85ce1382bbc0cc4b3d027596",
+        "0.3.0, 29, 2c00e07c972580dc8285a8a4287f392c3098d5cc81fdd4ce646e0384e340048f,"
+                + " 2913ae3b2602b657d4d546a3835bf22a65451b60e868612fa3aae03606c84b0c"
+    })
+    void restoresAndReplaysToTheStateThatTheReleaseComputed(
+            String release, int blockCount, String headerHash, String stateDigest, @TempDir Path directory)
+            throws IOException {
+        copyFixture(release, directory);
         Path replica = directory.resolve("org-01/replica-1");
 
         Result restore = CommandRunner.runExactly("backup restore " + directory.resolve("backup") + " " + replica);
         Result replay = CommandRunner.runExactly("audit replay --federation " + directory.resolve("federation.json")
                 + " --archive " + replica.resolve("data/archive"));
 
-        assertThat(restore.out()).as("%s", restore).contains("restored 27 blocks");
+        assertThat(restore.out()).as("%s", restore).contains("restored " + blockCount + " blocks");
         assertThat(replay.exitStatus()).as("%s", replay).isZero();
-        assertThat(replay.out())
-                .contains(
-                        "header bf42c6dcf44b0ebce32dd2eb5368a885fe536f4b3b2c068b6604d7c31aecee77",
-                        "state digest b8df0858283679906fa1dfe2026d17e56ef194fd85ce1382bbc0cc4b3d027596");
+        assertThat(replay.out()).contains("header " + headerHash, "state digest " + stateDigest);
     }
 
     @Test
     void refusesABlockWhoseRejectedSlicesWereAltered(@TempDir Path directory) throws IOException {
-        copyFixture(directory);
+        copyFixture("0.2.0", directory);
         try (var archive = BlockArchive.open(new LocalDisk(directory.resolve("backup/archive")))) {
             archive.repair(
                     5, archive.read(5).toBuilder().addRejectedSliceIndexes(0).build());
@@ -56,7 +61,7 @@ class ReleasedBackupTest {
 
     @Test
     void repeatsOnlyAnInterruptedRestore(@TempDir Path directory) throws IOException {
-        copyFixture(directory);
+        copyFixture("0.2.0", directory);
         Path replica = directory.resolve("org-01/replica-1");
         Path stateDirectory = replica.resolve("data/restore-state");
         String command = "backup restore " + directory.resolve("backup") + " " + replica;
@@ -75,7 +80,7 @@ class ReleasedBackupTest {
 
     @Test
     void repeatsARestoreAfterAnIoError(@TempDir Path directory) throws IOException {
-        copyFixture(directory);
+        copyFixture("0.2.0", directory);
         Path replica = directory.resolve("org-01/replica-1");
         Path backup = directory.resolve("backup");
         assertThatThrownBy(() -> ArchiveBackup.restore(backup, new ReplicaDirectory(replica), (_, _, _, onVerified) -> {
@@ -89,10 +94,11 @@ class ReleasedBackupTest {
                 .contains("restored 27 blocks");
     }
 
-    private static void copyFixture(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(FIXTURE_DIRECTORY)) {
+    private static void copyFixture(String release, Path directory) throws IOException {
+        Path fixtureDirectory = Path.of("src/test/fixtures/backup-" + release);
+        try (Stream<Path> paths = Files.walk(fixtureDirectory)) {
             for (Path path : paths.skip(1).toList()) {
-                Files.copy(path, directory.resolve(FIXTURE_DIRECTORY.relativize(path)));
+                Files.copy(path, directory.resolve(fixtureDirectory.relativize(path)));
             }
         }
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A released rules version gives the same events, messages and rows as the release that computed the expected checksums:
- * 0.1.0 for version 1, and 0.2.0 for the parameterized tests. Other output for the same blocks needs a new rules version.
+ * 0.1.0 for version 1, 0.2.0 for 2, and 0.3.0 for 3. Other output for the same blocks needs a new rules version.
  */
 class ReleasedOutputTest {
     private static final int SEED_COUNT = 150;
@@ -57,7 +57,7 @@ class ReleasedOutputTest {
     void matchesUpToVersion2OnContendedTraffic(Rules initialRules, boolean faulty, long expected) {
         assertThat(computeChecksum(seed -> {
                     RandomWorkload workload = new RandomWorkload(seed, initialRules);
-                    return runUpToVersion2(seed, workload.federation, faulty, workload::run);
+                    return runUpTo(Rules.VERSION_2, seed, workload.federation, faulty, workload::run);
                 }))
                 .isEqualTo(expected);
     }
@@ -67,7 +67,7 @@ class ReleasedOutputTest {
     void matchesUpToVersion2AcrossEnergyPeriodsAndAtTheLimits(Rules initialRules, boolean faulty, long expected) {
         assertThat(computeChecksum(seed -> {
                     IrregularWorkload workload = new IrregularWorkload(seed, initialRules);
-                    return runUpToVersion2(seed, workload.federation, faulty, workload::run);
+                    return runUpTo(Rules.VERSION_2, seed, workload.federation, faulty, workload::run);
                 }))
                 .isEqualTo(expected);
     }
@@ -82,14 +82,62 @@ class ReleasedOutputTest {
     void matchesUpToVersion2WhenPlantsFailToDeliver(Rules initialRules, boolean faulty, long expected) {
         assertThat(computeChecksum(seed -> {
                     DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);
-                    return runUpToVersion2(seed, workload.federation, faulty, workload::run);
+                    return runUpTo(Rules.VERSION_2, seed, workload.federation, faulty, workload::run);
                 }))
                 .isEqualTo(expected);
     }
 
-    private static TestFederation runUpToVersion2(
-            long seed, TestFederation federation, boolean faulty, Runnable workload) {
-        federation.scheduleUpgrades(seed, Rules.VERSION_2);
+    @ParameterizedTest
+    @CsvSource({
+        "VERSION_3, false, -6036096202717065703",
+        "VERSION_3, true, -7633435628066393443",
+        "VERSION_2, false, 9025033468305167239",
+        "VERSION_2, true, -7483114010280662333",
+        "VERSION_1, false, -8506743527308387720",
+        "VERSION_1, true, 3263791914040901420"
+    })
+    void matchesUpToVersion3OnContendedTraffic(Rules initialRules, boolean faulty, long expected) {
+        assertThat(computeChecksum(seed -> {
+                    RandomWorkload workload = new RandomWorkload(seed, initialRules);
+                    return runUpTo(Rules.VERSION_3, seed, workload.federation, faulty, workload::run);
+                }))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "VERSION_3, false, 1043870739588440676",
+        "VERSION_2, false, 6668049288586640674",
+        "VERSION_1, false, -914689127772206606"
+    })
+    void matchesUpToVersion3AcrossEnergyPeriodsAndAtTheLimits(Rules initialRules, boolean faulty, long expected) {
+        assertThat(computeChecksum(seed -> {
+                    IrregularWorkload workload = new IrregularWorkload(seed, initialRules);
+                    return runUpTo(Rules.VERSION_3, seed, workload.federation, faulty, workload::run);
+                }))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "VERSION_3, false, 4257775389583943970",
+        "VERSION_3, true, -3438938965292837437",
+        "VERSION_2, false, -8291886500170657080",
+        "VERSION_2, true, -2556042076898222565",
+        "VERSION_1, false, -7600852602177589379",
+        "VERSION_1, true, 4861703934692628353"
+    })
+    void matchesUpToVersion3WhenPlantsFailToDeliver(Rules initialRules, boolean faulty, long expected) {
+        assertThat(computeChecksum(seed -> {
+                    DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);
+                    return runUpTo(Rules.VERSION_3, seed, workload.federation, faulty, workload::run);
+                }))
+                .isEqualTo(expected);
+    }
+
+    private static TestFederation runUpTo(
+            Rules lastRules, long seed, TestFederation federation, boolean faulty, Runnable workload) {
+        federation.scheduleUpgrades(seed, lastRules);
         if (faulty) {
             federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
         }

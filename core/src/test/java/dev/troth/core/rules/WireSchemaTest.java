@@ -41,6 +41,12 @@ final class WireSchemaTest {
         assertMatchesResource(describeInputs(Rules.VERSION_2), "version-2-inputs.txt");
     }
 
+    /** The resource lists the schema of release 0.3.0. */
+    @Test
+    void inputsOfVersion3HaveTheFieldsOfTheRelease() throws IOException {
+        assertMatchesResource(describeInputs(Rules.VERSION_3), "version-3-inputs.txt");
+    }
+
     private static SortedMap<String, String> describeInputs(Rules rules) {
         SortedMap<String, String> types = new TreeMap<>();
         describeType(Block.getDescriptor(), rules, types);
