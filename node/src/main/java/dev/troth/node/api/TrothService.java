@@ -44,11 +44,13 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
@@ -162,6 +164,11 @@ public final class TrothService {
         return memory;
     }
 
+    /** Takes no token. */
+    public CompletableFuture<MembershipProof> proveMembership(ProveMembershipRequest request) {
+        return replica.proveMembership(request);
+    }
+
     public boolean isServing() {
         return replica.isServing();
     }
@@ -179,7 +186,10 @@ public final class TrothService {
     public CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
         long costBytes = REQUEST_COST + request.getSerializedSize();
         return access.runRead(
-                caller, Permission.USE_RESOURCES, costBytes, () -> stateReads.checkResource(caller, request));
+                caller,
+                Permission.USE_RESOURCES,
+                costBytes,
+                () -> stateReads.checkResource(caller, request, heap.getFreeBytes()));
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {

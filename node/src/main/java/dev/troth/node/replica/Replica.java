@@ -12,6 +12,7 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.key.MembershipChallenge;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
@@ -21,10 +22,34 @@ import dev.troth.node.history.BlockListener;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replica.admin.DiskDeclarations;
+import dev.troth.node.replica.admin.FormerMemberFilter;
+import dev.troth.node.replica.admin.KeyHistoryExchange;
+import dev.troth.node.replica.admin.KeySetGuard;
+import dev.troth.node.replica.admin.MembershipProver;
+import dev.troth.node.replica.admin.RulesActivator;
+import dev.troth.node.replica.admin.TokenLookup;
+import dev.troth.node.replica.archive.ArchiveRepair;
+import dev.troth.node.replica.archive.ArchiveScrubber;
+import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.replica.archive.BlockTransferClient;
+import dev.troth.node.replica.archive.BlockTransferServer;
+import dev.troth.node.replica.archive.CertificateFetcher;
+import dev.troth.node.replica.archive.CertificateRecovery;
+import dev.troth.node.replica.archive.EpochEndBarrier;
+import dev.troth.node.replica.archive.SpareBlockCopier;
+import dev.troth.node.replica.certification.BlockSigner;
+import dev.troth.node.replica.certification.Certifier;
+import dev.troth.node.replica.health.ProgressMonitor;
+import dev.troth.node.replica.health.Readiness;
+import dev.troth.node.replica.request.CommandRouter;
+import dev.troth.node.replica.request.HeightWaiters;
+import dev.troth.node.replica.request.QueryScheduler;
 import dev.troth.node.replication.RaftReplicatedLog;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.Stages;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
@@ -38,6 +63,8 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KeySetTraffic;
+import dev.troth.proto.MembershipProof;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RulesTraffic;
@@ -92,6 +119,7 @@ public final class Replica implements ReplicaService {
     private final OverdueEffectDecliner overdueEffects;
     private final KeySetGuard keySetGuard;
     private final TokenLookup tokenLookup;
+    private final MembershipProver membership;
     private final DiskDeclarations declarations;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
@@ -124,7 +152,7 @@ public final class Replica implements ReplicaService {
                 history,
                 store,
                 config.signingKeys());
-        BlockSigner signer = new BlockSigner(config);
+        BlockSigner signer = new BlockSigner(replicaId, config.signingKeys());
         var barrier = new EpochEndBarrier(stages.publish(), history, this::publishBlock);
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), barrier::onCertified);
         certificates = new CertificateFetcher(certifier, transfers, history);
@@ -153,7 +181,16 @@ public final class Replica implements ReplicaService {
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         progress = new ProgressMonitor(environment, replicaId, stages, log, clock, history::getCertifiedHeight);
         readiness = new Readiness(
-                config, stages.publish(), log, clock, history, signer, repair, progress, peers::getMaxReportedHeight);
+                replicaId,
+                initialKeySet,
+                stages.publish(),
+                log,
+                clock,
+                history,
+                signer,
+                repair,
+                progress,
+                peers::getMaxReportedHeight);
         overdueEffects =
                 new OverdueEffectDecliner(environment, replicaId, stages.publish(), links, clock, readiness, router);
         pipeline = new ExecutionPipeline(
@@ -167,6 +204,12 @@ public final class Replica implements ReplicaService {
                 proposer::onSealed);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, waiters, readiness::isCaughtUp);
         tokenLookup = new TokenLookup(stages.publish(), links);
+        membership = new MembershipProver(
+                environment.createExecutor("membership"),
+                links,
+                signer,
+                nonce -> new MembershipChallenge(config.federation().getId(), config.organizationId(), nonce),
+                () -> history.getKeyHistory(config.organizationId()));
         declarations = new DiskDeclarations(
                 environment.openDisk(DiskDeclarations.DIRECTORY_NAME),
                 environment.getRandom(),
@@ -217,6 +260,7 @@ public final class Replica implements ReplicaService {
                 config.federation().getId(), config.organizationId(), links, history::getKeyHistory);
         links.setStaleRevocationListener(
                 (receiverId, epoch) -> transferExecutor.execute(() -> keyHistory.sendEpochEnds(receiverId, epoch)));
+        links.register(GroupChannel.MEMBERSHIP, membership::receiveTraffic);
         links.register(GroupChannel.KEY_HISTORY, keyHistory::receiveEpochEnd);
         registerHandler(GroupChannel.KEY_SET, KeySetTraffic.parser(), stages.publish(), (senderId, traffic) -> {
             if (traffic.hasTokenLookup()) {
@@ -317,6 +361,11 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
+    public CompletableFuture<MembershipProof> proveMembership(ProveMembershipRequest request) {
+        return membership.proveMembership(request);
+    }
+
+    @Override
     public List<String> getFormerMemberIds() {
         return links.getRoster().getFormerIds();
     }
@@ -325,6 +374,7 @@ public final class Replica implements ReplicaService {
     public ReplicaStatus getStatus() {
         ReplicaStatus.Builder status = readiness
                 .describe()
+                .setOrganizationId(config.organizationId())
                 .addAllPeers(peers.getPeerStatuses())
                 .addAllMembers(peers.getMemberStatuses())
                 .setDamagedBlockCount(repair.getDamagedCount());
