@@ -209,6 +209,15 @@ final class AgreementChecker {
         if (pledge.deferred && isDue(round) && !local.effectIssued && !local.isCancelled() && !pledge.lost) {
             violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was never issued", pledge.getId());
         }
+        if (round.version.includesVersion4()
+                && (pledge.activated ? pledge.activationApplied : round.appliedBy.contains(pledge.organizationId))
+                && pledge.reportedUnissued != (pledge.isCommitted() && !local.effectIssued)) {
+            violations.add(
+                    EFFECTS_MATCH_OUTCOME,
+                    "the owner of %s wrongly reported unissued=%b",
+                    pledge.getId(),
+                    pledge.reportedUnissued);
+        }
         if (pledge.activationApplied && !local.effectIssued && !local.isCancelled() && local.withheldAtMillis == 0) {
             violations.add(SETTLEMENT, "%s was acknowledged as activated, but has no effect", pledge.getId());
         }

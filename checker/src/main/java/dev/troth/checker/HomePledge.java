@@ -39,6 +39,9 @@ final class HomePledge {
     boolean activated;
     boolean activationApplied;
 
+    /** From version 4: the owner's last Applied or Activated says that it has not issued the effect. */
+    boolean reportedUnissued;
+
     /** An acknowledgement reached the home before the window's end. */
     boolean acknowledged;
     /** The home of a version 2 round knows that the pledge is declined or has expired. */

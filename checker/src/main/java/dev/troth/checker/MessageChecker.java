@@ -158,7 +158,13 @@ final class MessageChecker {
     private void checkSent(String roundId, Message message) {
         StreamMessage body = message.body();
         switch (body.getKindCase()) {
-            case CONFIRM, CONFIRMED, PROBE_ANSWER, ACTIVATED, NOTICE, WARNING -> takeExpected(message.peerId(), body);
+            case CONFIRM, CONFIRMED, PROBE_ANSWER, NOTICE, WARNING -> takeExpected(message.peerId(), body);
+            case ACTIVATED ->
+                takeExpected(
+                        message.peerId(),
+                        body.toBuilder()
+                                .setActivated(body.getActivated().toBuilder().clearUnissued())
+                                .build());
             case VOTES -> {
                 NavigableSet<Long> unanswered = prepareMillisByRound.get(roundId);
                 if (unanswered != null) {

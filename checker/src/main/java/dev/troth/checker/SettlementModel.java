@@ -12,6 +12,7 @@ import dev.troth.proto.Vote;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 
 /** Follows the declines, notices and activations of a version 2 round at its home. */
 final class SettlementModel {
@@ -37,8 +38,11 @@ final class SettlementModel {
                 noticeDue = round.pledges.stream().anyMatch(pledge -> pledge.isCommitted() && pledge.cancelled);
             case NOTICE_SENT -> applyNotice(event.getNoticeSent(), timeMillis);
             case ACTIVATED -> checkNoticeIsSent("activated an effect");
-            case ACTIVATION_APPLIED ->
+            case APPLIED -> markUnissued(event.getApplied().getUnissuedList());
+            case ACTIVATION_APPLIED -> {
                 event.getActivationApplied().getNumbersList().forEach(number -> applyActivated(number, sender));
+                markUnissued(event.getActivationApplied().getUnissuedList());
+            }
             case SETTLED -> checkSettled();
             default -> {}
         }
@@ -121,7 +125,15 @@ final class SettlementModel {
             violations.add(SETTLEMENT, "round %s took Activated for number %d, which awaits none", round.id, number);
         } else {
             pledge.activationApplied = true;
+            pledge.reportedUnissued = false;
         }
+    }
+
+    private void markUnissued(List<Integer> numbers) {
+        numbers.stream()
+                .map(round::findPledge)
+                .filter(Objects::nonNull)
+                .forEach(pledge -> pledge.reportedUnissued = true);
     }
 
     private void checkSettled() {

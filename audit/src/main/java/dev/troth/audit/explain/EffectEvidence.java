@@ -18,6 +18,7 @@ import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -130,6 +131,17 @@ final class EffectEvidence {
             case SETTLED -> settled = true;
             default -> {}
         }
+        if (roundRules.has(Feature.CERTIFIED_ISSUANCE)) {
+            Applied applied = event.getApplied();
+            recordIssuance(
+                    applied.getCommittedList().stream()
+                            .filter(number -> !deferred.get(number))
+                            .toList(),
+                    applied.getUnissuedList());
+            recordIssuance(
+                    event.getActivationApplied().getNumbersList(),
+                    event.getActivationApplied().getUnissuedList());
+        }
     }
 
     /** Completes the explanation of the committed pledge {@code number}, after the last event. */
@@ -147,6 +159,19 @@ final class EffectEvidence {
                         + (lost.get(number) ? "; it then lost its condition" : "")
                         + (declined.get(number) ? "; it was reported as declined" : "")
                         + finding.text);
+    }
+
+    /** The owner's statement replaces what the order of its messages suggests, apart from the cause of a cancellation. */
+    private void recordIssuance(List<Integer> dueNumbers, List<Integer> unissuedNumbers) {
+        Set<Integer> unissued = Set.copyOf(unissuedNumbers);
+        for (int number : dueNumbers) {
+            possiblyWithheld.clear(number);
+            if (!unissued.contains(number)) {
+                findings.put(number, Finding.ISSUED);
+            } else if (findings.get(number) != Finding.EXPIRED) {
+                findings.put(number, Finding.CANCELLED);
+            }
+        }
     }
 
     private void recordApplied(Applied applied, BlockHeader ownerHeader) {

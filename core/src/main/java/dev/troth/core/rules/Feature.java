@@ -139,6 +139,8 @@ public enum Feature {
     WARNINGS(4),
     /** A notice that precedes the home's answer has a lower bound as its {@code remaining_kw}. */
     NOTICE_LOWER_BOUND(4),
+    /** Applied and Activated list the effects that were not issued, so a bundle shows the state of each. */
+    CERTIFIED_ISSUANCE(4),
 
     /** A revoked token admits no organization, although the API accepted the command before the revocation. */
     AUTHENTICATED_ADMISSIONS(3),

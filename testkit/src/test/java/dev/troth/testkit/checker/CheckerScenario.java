@@ -6,6 +6,7 @@ import dev.troth.checker.Check;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
+import dev.troth.proto.RoundEvent;
 import java.util.function.Predicate;
 
 /** A correct run in which a test plants one bug. */
@@ -24,6 +25,10 @@ abstract class CheckerScenario {
 
     static Predicate<Event> matchEscrow(String pledgeName, Predicate<EscrowEvent> filter) {
         return event -> event.getEscrow().getPledgeName().equals(pledgeName) && filter.test(event.getEscrow());
+    }
+
+    static Predicate<Event> matchRound(String roundId, Predicate<RoundEvent> filter) {
+        return event -> event.getActorId().equals(roundId) && filter.test(event.getRound());
     }
 
     static Predicate<Event> matchDecision(String roundId) {

@@ -46,6 +46,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The logs of a correct run that uses every feature that the checker knows, and the means to plant bugs in them. All
@@ -92,7 +93,12 @@ final class RecordedRun {
         federation.resume("west");
         if (rules.has(Feature.ANNOUNCED_DECLINES)) {
             declinePledge("west:b");
-            recordFailedDeliveries();
+            if (rules.has(Feature.GRANT_CLOSING)) {
+                recordSiblings();
+                recordWarnings();
+            } else {
+                recordFailedDeliveries();
+            }
         }
         List.of("home", "east", "west").forEach(id -> logs.put(id, new ArrayList<>(federation.getBlocks(id))));
     }
@@ -115,17 +121,27 @@ final class RecordedRun {
 
     /** Records that a client read the whole feed, with each notice replaced by what {@code edit} returns for it. */
     void recordFeed(String organizationId, Function<EffectNotice, List<EffectNotice>> edit) {
-        List<ListEffectsResponse> pages = federation.listFeedPages(organizationId).stream()
-                .map(page -> page.toBuilder()
+        recordPages(
+                organizationId,
+                page -> page.toBuilder()
                         .clearNotices()
                         .addAllNotices(page.getNoticesList().stream()
                                 .map(edit)
                                 .flatMap(List::stream)
                                 .toList())
-                        .build())
-                .toList();
+                        .build());
+    }
+
+    void recordPages(String organizationId, UnaryOperator<ListEffectsResponse> edit) {
+        List<ListEffectsResponse> pages =
+                listFeedPages(organizationId).stream().map(edit).toList();
         history.record(new Observation.EffectFeedRead(
                 organizationId, pages, Observation.EffectFeedRead.FINAL_HEIGHT, /* includesWarnings= */ true));
+    }
+
+    /** Returns one page for each block. */
+    List<ListEffectsResponse> listFeedPages(String organizationId) {
+        return federation.listFeedPages(organizationId);
     }
 
     /** Edits each matching message in the sender's log. Its receiver's log keeps the original. */
@@ -168,11 +184,18 @@ final class RecordedRun {
     }
 
     Event findEvent(String organizationId, Predicate<Event> filter) {
+        return listEvents(organizationId, filter).getFirst();
+    }
+
+    void editEvents(String organizationId, Predicate<Event> filter, Consumer<Event.Builder> edit) {
+        listEvents(organizationId, filter).forEach(event -> editEvent(organizationId, event::equals, edit));
+    }
+
+    private List<Event> listEvents(String organizationId, Predicate<Event> filter) {
         return logs.get(organizationId).stream()
                 .flatMap(block -> BlockEvents.fromArchive(block).list().stream())
                 .filter(filter)
-                .findFirst()
-                .orElseThrow();
+                .toList();
     }
 
     void editEvent(String organizationId, Predicate<Event> filter, Consumer<Event.Builder> edit) {
@@ -296,13 +319,40 @@ final class RecordedRun {
         federation.resume("east");
     }
 
+    /** In {@code home:siblings}, numbers 1 and 3 fit the resource together, and number 2 does not fit beside them. */
+    private void recordSiblings() {
+        long deadlineMillis = federation.getTimeMillis() + 2_000;
+        putResource("east:divided", createResource(100));
+        openRound("siblings", createRound(30, deadlineMillis));
+        pledge("home:siblings", "east:large", createPledge("east:divided", 40).setEscrow(ESCROW_SHARED));
+        pledge("home:siblings", "east:medium", createPledge("east:divided", 30).setEscrow(ESCROW_SHARED));
+        pledge("home:siblings", "east:small", createPledge("east:divided", 10).setEscrow(ESCROW_SHARED));
+        putResource("east:divided", createResource(50));
+        federation.advanceTo(deadlineMillis);
+    }
+
+    /** Only {@code east:cheap} is acknowledged in time, and {@code east:first} after its warning. Then the home pauses. */
+    private void recordWarnings() {
+        respondToEffect("east:cheap", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        federation.advanceTo(federation.getTimeMillis() + 16_000);
+        respondToEffect("east:first", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        federation.advanceTo(federation.getTimeMillis() + 1_000);
+        federation.pause("home");
+        federation.advanceTo(federation.getTimeMillis() + 10_000);
+        federation.resume("home");
+    }
+
     private void declinePledge(String pledgeId) {
+        respondToEffect(pledgeId, EffectResponse.EFFECT_RESPONSE_DECLINED);
+    }
+
+    private void respondToEffect(String pledgeId, EffectResponse response) {
         federation.submit(
                 Identifiers.getOrganizationId(pledgeId),
                 Command.newBuilder()
                         .setRespondToEffect(RespondToEffectRequest.newBuilder()
                                 .setEffectId(pledgeId)
-                                .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)));
+                                .setResponse(response)));
     }
 
     private void putResource(String id, ResourceTerms.Builder terms) {

@@ -11,12 +11,10 @@ import dev.troth.checker.CheckReport;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.EscrowEvent;
-import dev.troth.proto.Event;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each test plants one violation of a rule that version 2 added, and expects the check that exists for it to fail. */
@@ -356,9 +354,5 @@ class Version2CheckerTest extends CheckerScenario {
                         .getCallerBuilder()
                         .setRole(Role.ROLE_AGENT));
         assertViolation(Check.CEILING, "exceeds or moves its ceiling");
-    }
-
-    private static Predicate<Event> matchRound(String roundId, Predicate<RoundEvent> filter) {
-        return event -> event.getActorId().equals(roundId) && filter.test(event.getRound());
     }
 }
