@@ -30,7 +30,11 @@ public final class DeliveryHistory extends ScriptedHistory {
     }
 
     public static DeliveryHistory run() {
-        return run(Rules.NEWEST, _ -> {});
+        return run(Rules.NEWEST);
+    }
+
+    public static DeliveryHistory run(Rules rules) {
+        return run(rules, _ -> {});
     }
 
     /** Starts with version 1. The home of most rounds, a, upgrades last, so the others have its rounds in newer blocks. */

@@ -8,17 +8,25 @@ import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.event.BlockEvents;
+import dev.troth.ledger.event.EventTree;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.ledger.stream.Slices;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.BundleBlock;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
+import dev.troth.proto.EventRun;
+import dev.troth.proto.EventRuns;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.KeySet;
@@ -28,12 +36,15 @@ import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Role;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RunProof;
 import dev.troth.proto.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One organization as a single block executor that holds all of its keys, with no replication or network. */
@@ -116,6 +127,25 @@ public final class ScriptedOrganization {
                     .setUrl("https://" + host + ":7000");
         }
         return keySet.build();
+    }
+
+    /** Alters the decision in {@code block}, and certifies the result with this organization's current keys. */
+    public void forgeDecision(String roundId, BundleBlock.Builder block, Consumer<RoundEvent.Builder> alter) {
+        EventRuns.Builder runs = EventRuns.newBuilder();
+        for (RunProof proof : block.getRunsList()) {
+            EventRun.Builder run = Protobufs.parseTrusted(EventRun.parser(), proof.getRun(), "run").toBuilder();
+            run.getRoundBuilderList().stream()
+                    .filter(RoundEvent.Builder::hasDecided)
+                    .forEach(alter);
+            runs.addRuns(run);
+        }
+        EventTree tree = new BlockEvents(runs.build().toByteString(), 0, 0).buildTree(Hashes.ZERO);
+        BlockHeader header = Certificates.getTrustedHeader(block.getCertificate()).toBuilder()
+                .setEventsRoot(tree.getRoot())
+                .build();
+        block.clearRuns()
+                .addAllRuns(tree.proveRuns(roundId))
+                .setCertificate(certify(header.toByteString(), getChainState().getKeySet()));
     }
 
     /** Signs with the smallest majority of {@code keySet}. */

@@ -11,7 +11,6 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.RoundExplanation;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TruncatedBundleTest extends ScriptedHistory {
@@ -21,10 +20,9 @@ class TruncatedBundleTest extends ScriptedHistory {
         super(Rules.NEWEST, _ -> {});
     }
 
-    /** Expected failure: no header certifies a round's last event, so the verifier cannot detect the removed blocks. */
+    /** A cut bundle equals an earlier export, so a verifier must accept it, and can only say where it ends. */
     @Test
-    @Tag("known-issue")
-    void verifiesASettledBundleWithoutItsLaterDeclineAndNotice() throws Exception {
+    void claimsCompletenessOnlyUntilTheCut() throws Exception {
         organizations.forEach(organization -> organization.start(getFederation(), timeMillis));
         execute(a, createRound(ROUND_ID, 100, 10_000));
         deliverMessages();
@@ -35,7 +33,8 @@ class TruncatedBundleTest extends ScriptedHistory {
                 createPledge(ROUND_ID, "delivered", createTerms("b:plant", 30)));
         deliverMessages();
         skipTo(10_000);
-        int settledBlockCount = BundleFormat.decode(exportRound(ROUND_ID)).getBlocksCount();
+        AuditBundle earlierExport = BundleFormat.decode(exportRound(ROUND_ID));
+        long exportMillis = timeMillis;
         execute(b, DeliveryHistory.createDecline("b:declined"));
         deliverMessages();
 
@@ -45,7 +44,7 @@ class TruncatedBundleTest extends ScriptedHistory {
         assertThat(complete.getRemainingKw()).isEqualTo(30);
 
         // A bundle lists its latest block first.
-        while (bundle.getBlocksCount() > settledBlockCount) {
+        while (bundle.getBlocksCount() > earlierExport.getBlocksCount()) {
             bundle.removeBlocks(0);
         }
 
@@ -53,6 +52,9 @@ class TruncatedBundleTest extends ScriptedHistory {
         assertThat(truncated.getOutcome().getCommittedKw()).isEqualTo(100);
         assertThat(truncated.getPledges(0).getEffectResponse()).isEqualTo(EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
         assertThat(truncated.hasRemainingKw()).isFalse();
+        assertThat(bundle.build()).isEqualTo(earlierExport);
+        assertThat(truncated.getCompleteBeforeMillis()).isLessThanOrEqualTo(exportMillis);
+        assertThat(complete.getCompleteBeforeMillis()).isGreaterThan(exportMillis);
     }
 
     private RoundExplanation explainSettledBundle(AuditBundle bundle) throws VerificationException {

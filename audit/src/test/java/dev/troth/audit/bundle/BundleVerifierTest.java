@@ -14,9 +14,6 @@ import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
-import dev.troth.ledger.event.BlockEvents;
-import dev.troth.ledger.event.EventTree;
-import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.BlockHeader;
@@ -27,7 +24,6 @@ import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.EventRun;
-import dev.troth.proto.EventRuns;
 import dev.troth.proto.Federation;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RunProof;
@@ -256,25 +252,10 @@ class BundleVerifierTest {
         AuditBundle.Builder forged = bundle.toBuilder()
                 .clearBlocks()
                 .addAllBlocks(bundle.getBlocksList().subList(blockIndex, bundle.getBlocksCount()));
-        BundleBlock.Builder block = forged.getBlocksBuilder(0);
-        RunProof.Builder proof = block.getRunsBuilderList().stream()
-                .filter(candidate -> hasDecision(candidate.build()))
-                .findFirst()
-                .orElseThrow();
-        EventRun.Builder run = parseRun(proof.build()).toBuilder();
-        run.getRoundBuilderList().stream()
-                .filter(RoundEvent.Builder::hasDecided)
-                .forEach(event -> event.getDecidedBuilder().getSummaryBuilder().setCommittedKw(150));
-        proof.setRun(run.build().toByteString());
-        EventRuns.Builder runs = EventRuns.newBuilder();
-        block.getRunsList().forEach(kept -> runs.addRuns(parseRun(kept)));
-        EventTree tree = new BlockEvents(runs.build().toByteString(), 0, 0).buildTree(Hashes.ZERO);
-        block.clearRuns().addAllRuns(tree.proveRuns(FINALIZED_ROUND));
-        BlockHeader header = Certificates.getTrustedHeader(block.getCertificate()).toBuilder()
-                .setEventsRoot(tree.getRoot())
-                .build();
-        block.setCertificate(HISTORY.a.certify(
-                header.toByteString(), HISTORY.a.getChainState().getKeySet()));
+        HISTORY.a.forgeDecision(
+                FINALIZED_ROUND,
+                forged.getBlocksBuilder(0),
+                event -> event.getDecidedBuilder().getSummaryBuilder().setCommittedKw(150));
 
         assertRejected(forged, "kind=DECIDED of round a:evening-peak does not re-execute");
     }

@@ -5,6 +5,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.audit.DeliveryHistory;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.NoticeReason;
@@ -15,19 +16,42 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
+@ParameterizedClass
+@MethodSource("createHistories")
 class DeclineAuditTest extends AuditScenario {
-    private static final DeliveryHistory HISTORY = DeliveryHistory.run();
+    private final DeliveryHistory history;
+    private final Set<RoundEvent.KindCase> expectedKinds;
 
-    DeclineAuditTest() {
-        super(HISTORY);
+    DeclineAuditTest(DeliveryHistory history, Set<RoundEvent.KindCase> expectedKinds) {
+        super(history);
+        this.history = history;
+        this.expectedKinds = expectedKinds;
+    }
+
+    static Stream<Arguments> createHistories() {
+        return Stream.of(
+                Arguments.of(
+                        DeliveryHistory.run(Rules.VERSION_3),
+                        EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY)),
+                Arguments.of(
+                        DeliveryHistory.run(Rules.VERSION_4),
+                        EnumSet.of(
+                                RoundEvent.KindCase.ACTIVATION_APPLIED,
+                                RoundEvent.KindCase.NOTICE_SENT,
+                                RoundEvent.KindCase.WARNING_SENT,
+                                RoundEvent.KindCase.READINESS_CHANGED)));
     }
 
     @Test
     void provesAHistoryWithEveryKindOfFailedDelivery() throws Exception {
         Set<Object> observed = new HashSet<>();
-        HISTORY.getOrganizations()
+        history.getOrganizations()
                 .forEach(organization -> faults.put(
                         organization.getId(),
                         event -> observed.addAll(List.of(

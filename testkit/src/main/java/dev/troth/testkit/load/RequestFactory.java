@@ -27,6 +27,9 @@ public final class RequestFactory {
 
     private static final long OPEN_ROUND_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
 
+    /** From the last deadline of a long-lived round to its window. */
+    private static final long CLOSING_MILLIS = Duration.ofMinutes(1).toMillis();
+
     private final Workload workload;
     private final String prefix;
     private final long firstWindowMillis;
@@ -86,7 +89,8 @@ public final class RequestFactory {
 
     /** Returns a round that stays open for a day. The deadlines differ, so that the rounds never close together. */
     public OpenRoundRequest createLongLivedRoundRequest(int index) {
-        return createRoundRequest(prefix + "open" + index, 800_000, openRoundEndMillis - 1 - index, openRoundEndMillis);
+        return createRoundRequest(
+                prefix + "open" + index, 800_000, openRoundEndMillis - CLOSING_MILLIS - index, openRoundEndMillis);
     }
 
     public SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {

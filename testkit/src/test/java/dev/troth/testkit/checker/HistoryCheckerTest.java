@@ -258,7 +258,7 @@ class HistoryCheckerTest extends CheckerScenario {
                                 .setShortfallKw(40))
                         .getDispositionsBuilder()
                         .setDispositions(0, DISPOSITION_ROUND_ABORTED));
-        assertViolation(Check.NO_AVOIDABLE_ABORT, "40 kW of target_kw=40 were possible");
+        assertViolation(Check.NO_AVOIDABLE_ABORT, "home:first had no cause to abort");
     }
 
     @Test

@@ -1,17 +1,24 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.proto.EffectState.EFFECT_STATE_ISSUED;
+import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
+
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleExporter;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.audit.explain.RoundExplainer;
 import dev.troth.ledger.VerificationException;
 import dev.troth.node.history.BlockHistory;
+import dev.troth.proto.EffectState;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
+import dev.troth.proto.PledgeExplanation;
+import dev.troth.proto.RoundExplanation;
 import java.io.IOException;
 
 /** Exports a round from a replica's archive, as a regulator would, and verifies it with the federation file alone. */
-record BundleCheck(RunContext context, Federation federation) {
+record BundleCheck(RunContext context, Federation federation, BlockMonitor monitor) {
     /** {@code lastEvent} is the last event of a settled round whose home {@code replica} belongs to. */
     void checkRound(SimulatedReplica replica, Event lastEvent) {
         BlockHistory history = replica.getHistory();
@@ -23,10 +30,25 @@ record BundleCheck(RunContext context, Federation federation) {
             if (!round.isSettled() || !round.events().getLast().event().equals(lastEvent)) {
                 throw context.createFailure("the bundle of " + lastEvent.getActorId() + " lacks the end of its log");
             }
+            checkExplanation(RoundExplainer.explain(round));
         } catch (IOException | VerificationException e) {
             throw context.createFailure(
                     "the bundle of " + lastEvent.getActorId() + " from " + replica + " is invalid", e);
         }
         context.incrementCounter("verified_bundle");
+    }
+
+    /** Only a round before rules version 4, which has no {@code assured_kw}, may leave an effect's state unknown. */
+    private void checkExplanation(RoundExplanation explanation) {
+        for (PledgeExplanation pledge : explanation.getPledgesList()) {
+            EffectState state = pledge.getEffectState();
+            if (state == EFFECT_STATE_UNKNOWN
+                    ? explanation.hasAssuredKw()
+                    : (state == EFFECT_STATE_ISSUED) != monitor.isIssued(pledge.getId())) {
+                throw context.createFailure("the explanation of " + explanation.getRoundId() + " wrongly gives "
+                        + pledge.getId() + " " + state);
+            }
+            context.incrementCounter("explained." + state);
+        }
     }
 }

@@ -68,6 +68,7 @@ record PruningProbe(RunContext context, SimulatedOrganization organization, Dura
                 .setName(NAME)
                 .setTerms(RoundTerms.newBuilder()
                         .setTargetKw(CAPACITY_KW)
+                        .addAudience(organization.getId())
                         .setDeadlineMillis(deadlineMillis)
                         .setWindow(Window.newBuilder()
                                 .setStartMillis(deadlineMillis + OPEN_MILLIS)

@@ -242,7 +242,7 @@ public final class Scenario {
     }
 
     private void checkBundles() {
-        var bundles = new BundleCheck(context, federation.getFile());
+        var bundles = new BundleCheck(context, federation.getFile(), monitor);
         for (Event lastEvent : choices.drawSubset(monitor.listLastRoundEvents(), 0.15)) {
             SimulatedOrganization home =
                     federation.getOrganization(Identifiers.getOrganizationId(lastEvent.getActorId()));

@@ -29,6 +29,7 @@ final class TermsGenerator {
     private static final long FIRST_SLOT_MILLIS = Simulation.START_MILLIS + 8 * SLOT_MILLIS;
     private static final int SLOT_COUNT = 48;
     private static final List<String> ZONES = List.of("east", "west");
+    private static final long MIN_CLOSING_MILLIS = 7_000;
     private static final int MAX_CONDITION_DEPTH = 2;
 
     private final Choices choices;
@@ -70,7 +71,7 @@ final class TermsGenerator {
     }
 
     /** Rounds that are drawn for one {@code slot} have windows that usually overlap. */
-    RoundTerms drawRound(long deadlineMillis, int slot, List<String> organizationIds) {
+    RoundTerms drawRound(long deadlineMillis, int slot, String homeId, List<String> organizationIds) {
         RoundTerms.Builder terms = RoundTerms.newBuilder()
                 .setTargetKw(10L * choices.drawInt(1, interdependent || choices.drawChance(0.5) ? 4 : 12))
                 .setDeadlineMillis(deadlineMillis)
@@ -102,6 +103,15 @@ final class TermsGenerator {
         }
         if (choices.drawChance(0.15)) {
             terms.addAllAudience(choices.drawSubset(organizationIds, 0.6));
+        }
+        if (terms.getWindow().getStartMillis() == deadlineMillis) {
+            // From rules version 4, a short round opens only for its home alone. Some stay short for earlier versions.
+            switch (choices.drawInt(0, 3)) {
+                case 0 -> terms.clearAudience().addAudience(homeId);
+                case 1, 2 ->
+                    terms.getWindowBuilder().setEndMillis(terms.getWindow().getEndMillis() + MIN_CLOSING_MILLIS);
+                default -> {}
+            }
         }
         return terms.build();
     }

@@ -96,7 +96,11 @@ final class Workload {
         List<String> organizationIds =
                 clients.stream().map(OrganizationClient::getOrganizationId).toList();
         for (int remaining = choices.drawInt(1, maxCohortSize); remaining > 0; remaining--) {
-            openRound(generator.drawRound(deadlineMillis, slot, organizationIds), openDuration);
+            OrganizationClient home = choices.drawElement(clients);
+            openRound(
+                    home,
+                    generator.drawRound(deadlineMillis, slot, home.getOrganizationId(), organizationIds),
+                    openDuration);
         }
         OrganizationClient client = choices.drawElement(clients);
         client.readEffects(true, () -> {});
@@ -114,8 +118,7 @@ final class Workload {
         }
     }
 
-    private void openRound(RoundTerms terms, Duration openDuration) {
-        OrganizationClient home = choices.drawElement(clients);
+    private void openRound(OrganizationClient home, RoundTerms terms, Duration openDuration) {
         String name = createName("round");
         String roundId = Identifiers.join(home.getOrganizationId(), name);
         roundIds.add(roundId);

@@ -103,7 +103,7 @@ class LongBlockTest extends AgentScenario {
     void declinesAnEffectIfAStallOutlastsItsWindow(boolean isPipelineFull) {
         long deadlineMillis = simulation.getWallMillis() + 5_000;
         RoundTerms.Builder terms = RoundTerms.newBuilder().setTargetKw(1).setDeadlineMillis(deadlineMillis);
-        terms.getWindowBuilder().setStartMillis(deadlineMillis + 1_000).setEndMillis(deadlineMillis + 6_000);
+        terms.getWindowBuilder().setStartMillis(deadlineMillis + 1_000).setEndMillis(deadlineMillis + 7_000);
         var request =
                 OpenRoundRequest.newBuilder().setName("round").setTerms(terms).build();
         call(home.findLeader(), putResource("plant"));
@@ -114,7 +114,7 @@ class LongBlockTest extends AgentScenario {
         simulation.runFor(Duration.ofMillis(deadlineMillis - 1_000 - simulation.getWallMillis()));
 
         SimulatedReplica leader = participant.findLeader();
-        participant.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofSeconds(8)));
+        participant.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofSeconds(9)));
         for (int index = 0; isPipelineFull && index < 8; index++) {
             var _ = send(leader, putResource("filler-" + index));
             simulation.runFor(Duration.ofMillis(100));

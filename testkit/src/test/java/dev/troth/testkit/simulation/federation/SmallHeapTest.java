@@ -3,12 +3,14 @@ package dev.troth.testkit.simulation.federation;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.node.api.BundleSource;
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.io.ByteArrayOutputStream;
@@ -59,12 +61,22 @@ class SmallHeapTest extends AgentScenario {
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(responses).allMatch(response -> response.state() == Future.State.SUCCESS);
 
-        assertRefused(getReplica(0), openRound("excess", 1, Duration.ofHours(1)), ErrorCode.ERROR_CODE_OVERLOADED);
+        var openExcess = openRound("excess", 1, Duration.ofHours(1));
+        if (getRules().includes(Rules.VERSION_4)) {
+            call(getReplica(0), openExcess);
+        } else {
+            assertRefused(getReplica(0), openExcess, ErrorCode.ERROR_CODE_OVERLOADED);
+        }
+        simulation.runFor(Duration.ofSeconds(2));
+        var read = GetRoundRequest.newBuilder().setRoundId("org-2:excess").build();
+        assertRefused(home.findLeader(), service -> service.getRound(ADMIN, read), ErrorCode.ERROR_CODE_UNKNOWN_ROUND);
 
         restartHome(8L << 30);
-        assertThat(call(getReplica(0), openRound("excess", 1, Duration.ofHours(1)))
+        assertThat(call(getReplica(0), openExcess).getId()).isEqualTo(read.getRoundId());
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(call(home.findLeader(), service -> service.getRound(ADMIN, read))
                         .getId())
-                .endsWith(":excess");
+                .isEqualTo(read.getRoundId());
     }
 
     @Test
