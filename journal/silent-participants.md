@@ -31,10 +31,11 @@ Its warning cannot arrive, so each owner must notice by itself.
 | --- | --- |
 | Add the link's status to views and metrics | Differs between replicas, is not certified, and never reaches an agent, which reads only the feed |
 | Let the leader log unreachable peers in its blocks | Costs nothing while idle, but shows only that a connection is up, not that the home executes blocks |
-| Probe at halving intervals before the start | 17 probes a day, but an outage could go unreported for hours |
-| **Probe each home every 5 s while an effect is unstarted** | One probe serves all rounds of a pair, and also detects a one-way cut or a stalled home |
+| Probe each home every 5 s while an effect is unstarted | Built first. It takes 17,280 probes for a day-ahead round, and a random test that simulates days ran for over 9 minutes |
+| **Probe at up to a quarter of the time since the last outcome, or until the next start** | Under 120 probes for that round. One serves all rounds of a pair, and also detects a one-way cut or a stalled home |
 
-The cost is that two organizations with an unstarted effect between them are never idle, and that each such round keeps a 320-byte timer at the owner.
+An outage far from both instants is reported late, but with three quarters of the remaining time left; `troth_peer_reachable` shows it at once.
+Each unstarted round keeps a 320-byte timer at the owner.
 
 ## Released clients
 
@@ -44,9 +45,10 @@ empty, and a program that polls once for each effect would miss it. So a request
 ## The owner's `remaining_kw`
 
 After 400 of 800 MW were declined, with 200 MW depending on them, the owner's notice said 800 MW. Subtracting the decline gives 400, which is still too much. Waiting for the home would
-delay a cancellation for as long as a partition lasts, and omitting the field breaks programs that read it. The outcome now states how many kW have a condition, and the owner assumes
+delay a cancellation for as long as a partition lasts, and omitting the field breaks programs that read it. The home now states how many kW have a condition, and the owner assumes
 that all of those are lost. That gives 200 here, and is exact for the first decline of a round without conditions. It is low if conditions survive, or if the home has already
 subtracted an earlier decline of the same owner. No figure can include another organization's decline that is still in flight.
+That amount was first a field of the outcome. A test showed it in every agent's receipt, where it can be another agent's kW, so it has its own message.
 
 ## Activation
 

@@ -15,7 +15,6 @@ import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.NoticeReason;
-import dev.troth.proto.Outcome;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,21 +30,14 @@ final class Effects {
     private final List<PledgeChange> changes = new ArrayList<>();
     private @Nullable LostConditions withheld;
     private boolean hasHomeNotice;
-    /** {@link Participation#getMinRemainingKw} after the changes so far. */
+    /** The kW that still hold after the changes so far, whatever the home derives from them. */
     private long minRemainingKw;
 
     /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
     Effects(Participation round, long remainingKw) {
         this.round = round;
         this.remainingKw = remainingKw;
-        minRemainingKw = round.getMinRemainingKw();
-    }
-
-    /** For a round that has not applied {@code outcome} yet. */
-    Effects(Participation round, Outcome outcome) {
-        this.round = round;
-        remainingKw = outcome.getSummary().getCommittedKw();
-        minRemainingKw = remainingKw - outcome.getConditionalKw();
+        minRemainingKw = Math.max(0, remainingKw - round.getUncertainKw());
     }
 
     /** Returns the part of the round's kW without a condition that a notice for {@code reason} cancels. */

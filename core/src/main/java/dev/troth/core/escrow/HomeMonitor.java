@@ -9,10 +9,12 @@ import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.HomeReachabilityChanged;
+import dev.troth.proto.MonitoredHomeRow;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.RoundTimerRow;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,9 +26,10 @@ import java.util.function.BiConsumer;
  * no notice and no warning, so each of those rounds is marked until it answers again.
  */
 final class HomeMonitor {
-    private static final long PROBE_INTERVAL_MILLIS = 5_000;
-    private static final long NEAR_START_PROBE_INTERVAL_MILLIS = 1_000;
-    private static final long NEAR_START_MILLIS = 30_000;
+    private static final long MIN_PROBE_INTERVAL_MILLIS = 1_000;
+
+    /** A probe interval is at most this part of the time since the home's last outcome, and of that until the next start. */
+    private static final long PROBE_INTERVAL_DIVISOR = 4;
 
     /** Added to the time at which a probe is overdue, so that a failover of the home marks no round. */
     private static final long FAILOVER_MILLIS = 2_000;
@@ -43,10 +46,13 @@ final class HomeMonitor {
     private final PeerProbes probes;
     private final ActorTable<Participation> rounds;
     private final Map<String, Home> homes = new TreeMap<>();
+    private final Map<String, MonitoredHomeRow> homeRows = new HashMap<>();
+    private final Map<String, MonitoredHomeRow> changedHomeRows = new TreeMap<>();
 
     HomeMonitor(StateReader store, PeerProbes probes, ActorTable<Participation> rounds) {
         this.probes = probes;
         this.rounds = rounds;
+        Table.MONITORED_HOME.scanRows(store, MonitoredHomeRow.parser(), row -> homeRows.put(row.getHomeId(), row));
         Table.UNSTARTED_ROUND.scanRows(
                 store,
                 RoundTimerRow.parser(),
@@ -64,6 +70,12 @@ final class HomeMonitor {
                 Math.min(window.getEndMillis(), Math.max(window.getStartMillis(), nowMillis + MIN_MONITORING_MILLIS));
         if (round.getRules().has(Feature.WARNINGS) && !round.getHomeId().equals(probes.getHomeId())) {
             getHome(round.getId()).unmarked().addTimer(new StoredTimers.Timer(endMillis, round.getId()));
+            MonitoredHomeRow row = MonitoredHomeRow.newBuilder()
+                    .setHomeId(round.getHomeId())
+                    .setLastOutcomeMillis(nowMillis)
+                    .build();
+            homeRows.put(round.getHomeId(), row);
+            changedHomeRows.put(round.getHomeId(), row);
         }
     }
 
@@ -120,6 +132,9 @@ final class HomeMonitor {
     }
 
     void captureChanges(List<RowSource> sources) {
+        changedHomeRows.forEach(
+                (homeId, row) -> sources.add(output -> output.accept(Table.MONITORED_HOME.encodeRow(row, homeId))));
+        changedHomeRows.clear();
         for (Home home : homes.values()) {
             home.unmarked().captureChanges(sources);
             home.marked().captureChanges(sources);
@@ -141,15 +156,17 @@ final class HomeMonitor {
                         overdueMillis + FAILOVER_MILLIS);
     }
 
-    /** Probes are due at multiples of their interval, so one block serves every home. */
+    /** Probes are due at multiples of a power of two seconds, so one block serves many homes. */
     private long getProbeMillis(String homeId, Home home) {
         if (home.unmarked().isEmpty() || probes.getOverdueMillis(homeId) != TimerQueue.NEVER) {
             return TimerQueue.NEVER;
         }
         long lastMillis = probes.getAnsweredRequestMillis(homeId);
-        long intervalMillis = home.unmarked().getNextDueMillis() - lastMillis <= NEAR_START_MILLIS
-                ? NEAR_START_PROBE_INTERVAL_MILLIS
-                : PROBE_INTERVAL_MILLIS;
+        long distanceMillis = Math.min(
+                lastMillis - Objects.requireNonNull(homeRows.get(homeId)).getLastOutcomeMillis(),
+                home.unmarked().getNextDueMillis() - lastMillis);
+        long intervalMillis = MIN_PROBE_INTERVAL_MILLIS
+                * Long.highestOneBit(Math.max(1, distanceMillis / PROBE_INTERVAL_DIVISOR / MIN_PROBE_INTERVAL_MILLIS));
         return (lastMillis / intervalMillis + 1) * intervalMillis;
     }
 

@@ -90,6 +90,7 @@ final class InputPreparer {
                     CONFIRM,
                     NOTICE,
                     WARNING,
+                    CONDITIONAL_KW,
                     GRANT_REQUESTS,
                     CONTROL,
                     PROBE,

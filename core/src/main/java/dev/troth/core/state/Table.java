@@ -41,6 +41,7 @@ public enum Table {
     WARNING_TIMER(0x14),
     UNSTARTED_ROUND(0x15),
     UNREACHABLE_ROUND(0x16),
+    MONITORED_HOME(0x17),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

@@ -6,6 +6,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.core.validation.Limits;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Warning;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class InvalidWarningTest extends ScriptedHome {
         announceRound(Rules.VERSION_4, createRoundTerms(100));
         acceptPledge("p", createFirm("east:plant", 100));
         sendWarning(createWarning());
-        sendOutcome(createOutcome(DISPOSITION_COMMITTED).setConditionalKw(101));
+        sendMessage(StreamMessage.newBuilder().setConditionalKw(-1));
         sendOutcome(createOutcome(DISPOSITION_COMMITTED));
 
         sendWarning(createWarning().setAssuredKw(101));
@@ -30,7 +31,7 @@ class InvalidWarningTest extends ScriptedHome {
         assertThat(east.listInvalidMessageReasons())
                 .containsExactly(
                         "kind=WARNING requires that round scripted:r has finalized",
-                        "conditional_kw=101 is not from 0 to 100",
+                        "conditional_kw=-1 is not from 1 to " + Limits.MAX_PLEDGE_KW * Limits.MAX_PLEDGES_PER_ROUND,
                         "assured_kw=101 is not from 0 to 100",
                         "unconfirmed_organizations has an invalid id, or more than 4096",
                         "number=2 is out of order or is not a pledge of the receiver");

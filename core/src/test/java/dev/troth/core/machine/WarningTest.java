@@ -189,18 +189,19 @@ class WarningTest extends Scenario {
         assertThat(listReasons("west")).containsExactly(WARNING_REASON_UNACKNOWLEDGED);
     }
 
-    @Test
-    void warnsWhileTheHomeOfAnUnstartedEffectIsUnreachable() {
+    @ParameterizedTest
+    @ValueSource(longs = {30_000, HOUR - 20_000, HOUR - 3_000})
+    void warnsWhileTheHomeOfAnUnstartedEffectIsUnreachable(long outageOffsetMillis) {
         finalizeAndAcknowledge(createRoundTerms(800));
-        federation.runFor(600_000);
+        federation.runUntil(START + outageOffsetMillis);
 
         federation.pause("home", federation.getTimeMillis() + 30_000);
-        federation.runFor(9_000);
+        federation.runFor(Math.min(9_000, HOUR - outageOffsetMillis - 1));
 
         assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
         assertThat(getRound("west", ROUND_ID).getHomeUnreachable()).isTrue();
 
-        federation.runFor(22_000);
+        federation.runFor(30_000);
 
         assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE, WARNING_REASON_CLEARED);
         assertThat(getRound("west", ROUND_ID).getHomeUnreachable()).isFalse();
@@ -209,12 +210,27 @@ class WarningTest extends Scenario {
     @Test
     void toleratesAFailoverOfTheHome() {
         finalizeAndAcknowledge(createRoundTerms(800));
-        federation.runUntil(DEADLINE + 59_990);
+        federation.runUntil(DEADLINE + 3_990);
 
         federation.pause("home", federation.getTimeMillis() + 2_900);
         federation.runFor(10_000);
 
         assertThat(listReasons("west")).isEmpty();
+    }
+
+    @Test
+    void probesTheHomeOfADayAheadRoundRarelyButInTime() {
+        finalizeAndAcknowledge(createRoundTerms(800).setWindow(createWindow(24, 25)));
+        federation.runUntil(START + 12 * HOUR);
+        federation.pause("home", START + 16 * HOUR);
+
+        federation.runUntil(START + 15 * HOUR);
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
+
+        federation.runUntil(START + 24 * HOUR);
+        assertThat(federation.getOrganization("west").sent.get("home"))
+                .filteredOn(StreamMessage::hasProbe)
+                .hasSizeLessThan(120);
     }
 
     @Test
