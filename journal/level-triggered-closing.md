@@ -33,7 +33,8 @@ It had been checked with a model that had no caps, outages of the home or short 
 | A timer backlog probes every peer in each block | The answers of peers without a pledge started more blocks, so a throttled backlog ran too fast | Only owners of pledges are probed |
 | `search_limited` is in the outcome's summary | Released clients compare the certified summary with the fields of the view, and would reject the receipt | It is in the home's decision event |
 
-Two mistakes of my own: a cutoff margin of at least 1 ms ended grace before the first request in a round of 1 ms, and left out the home's own shared pledge.
+Three mistakes in the code: a replacement requested an evaluation without moving the timer, so a restarted replica would have evaluated earlier than the others.
+The tests' second state machine, which restarts at every checkpoint, showed that. A cutoff margin of at least 1 ms ended grace before the first request in a round of 1 ms, and left out the home's own shared pledge.
 And the first test of a limited search ran for 10 minutes: a round without conditions reported its size as 0, so no node counted against the limit.
 
 ## Short rounds
