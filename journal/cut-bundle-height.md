@@ -33,4 +33,4 @@ the file's holder still chooses T. A certified "no more events" record escapes s
 for every participant. `verify` would also have to reject every bundle until the window ends, and every released one.
 
 So the tools state the bound. An auditor who needs every decline exports the round from the home's archive, or runs `cross-check`.
-`TruncatedBundleTest.verifiesASettledBundleWithoutItsLaterDeclineAndNotice` is the expected failure.
+`TruncatedBundleTest.claimsCompletenessOnlyUntilTheCut` shows both halves: the cut bundle equals the earlier export, and its stated bound precedes the decline.

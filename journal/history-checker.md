@@ -58,3 +58,38 @@ The second run has more blocks than pledges, and each block costs signature chec
 The aim was 5 million pledges in well under a minute. That size has not been run, and the third row extrapolates to 85 s.
 Each organization's log is read on one thread, and the busiest holds half of the events. In one profile, protobuf parsing
 and hash maps led. Parsing events on other threads is the obvious next step; it has not been tried.
+
+## Rules version 4
+
+The home now searches among a resource's pledges. Repeating that search would copy its defects, so the checker tests what the search promises.
+
+| Promise | Check |
+| --- | --- |
+| The home never counts more than the owner granted | Both sides are rebuilt separately, and each event is compared with the stream |
+| The selection has no valid superset; a missed target has no witness | A branch on "keep or drop" of one pledge of an exceeding claim, in number order, with no prices and no subset-sum bound |
+| A report is true | The next larger usable amount must not fit in the checker's own step function |
+
+The search stops after 2 million visited pledges. It reports only a set that it has found, so the limit can hide a defect and never invent one. `search_limited`
+exempts a decision only if some claim really exceeds its limit, and the selection must still contain everything that holds without such claims.
+
+Two parts do repeat the product's arithmetic: round trips with the running clock, and the contents of a warning. Both are definitions, with no weaker statement
+that would catch an inflated round trip. Freshness is derived from the probes in the streams, and compared with what each event logs. An event can precede an
+answer of its own block, so the state before each such answer is accepted too.
+
+The simulation ended a run when no block had appeared for 1.5 s. Owners now probe a home until the window starts, so it waits for 1.5 s without an event.
+
+## Logs that grow during the check
+
+Beside other traffic, a benchmark reported `no_double_count`, `no_leaked_hold` and `effects_match_outcome`. Each log was read to its end on its own thread, so a short
+log ended seconds before a long one. The home's log then had an offer that the owner's lacked, which reads as "counts a pledge that has no escrow".
+`ConsistentCutTest` gets exactly that message by cutting one log of a correct run.
+
+| Option | Result |
+| --- | --- |
+| Check only the benchmark's rounds | Misses a double count between its rounds and the others |
+| Cut every log at one time | Block times differ by clock skew, so a message can still precede its sending |
+| Cut back to a consistent height | Needs a second pass, and can drop what clients have observed |
+| Extend each log until it has sent what the others have received | Chosen. Each added block precedes one that was read, so it ends, and it gets every check |
+
+A log that cannot be extended is now a `durability` violation, which nothing checked before. The effect feed had the same defect: "read to its end" was taken for "complete". It
+now states the height that was certified before its first page.

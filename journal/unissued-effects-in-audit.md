@@ -24,6 +24,21 @@ declined if its owner ran version 3, which reports it so. The run on real proces
 The state is `UNKNOWN` where the bundle cannot decide: with a later header, for a deferred effect of a version 1 round, whose activation has no answer, and for an
 effect that a version 3 owner may have withheld because of its own declines.
 
+## Rules version 4
+
+That last case gave `UNKNOWN` for 138 of 13,212 committed pledges in a later test, or so we infer: its logs were not kept, and it is the only case that needs
+no old round or ended window. No inference removes it. An owner declines one pledge, applies the outcome, and declines a second that has a condition. Whether it issued or withheld the
+second effect, it sent the same three messages.
+
+| Option | Result |
+| --- | --- |
+| Repeat the owner's evaluation in `explain` | A second copy of the rule, and it needs the order of declines that the owner reports only later |
+| Report a withheld effect as declined | Changes what agents and the home see, for the sake of an audit |
+| `Applied` and `Activated` list the unissued effects | Chosen. The list is almost always empty, and then costs no byte |
+
+The history checker compares the list with the owner's log. The simulation explains every sampled bundle, and fails on `UNKNOWN` in a version 4 round or on a state that
+the owner's log contradicts. In 200 seeds, that covered 1,444 issued and 10 unissued effects; 2 were unknown, both in older rounds.
+
 ## Test
 
 `ExplanationAccuracyTest.statesWhichEffectsWereIssued` compares both tools with the owners' logs in ten scripted histories, which cover each
