@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.audit.ScriptedHistory;
 import dev.troth.audit.ScriptedOrganization;
 import dev.troth.audit.replay.ArchiveReplay;
+import dev.troth.core.block.SealedBlock;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Event;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -22,6 +25,7 @@ abstract class AuditScenario {
     final Map<String, LongFunction<ArchivedBlock>> otherArchives = new HashMap<>();
 
     private final ScriptedHistory history;
+    private final Map<String, List<SealedBlock>> replayedBlocks = new HashMap<>();
 
     AuditScenario(ScriptedHistory history) {
         this.history = history;
@@ -58,22 +62,33 @@ abstract class AuditScenario {
             if (lastHeight == 0) {
                 continue;
             }
-            ArchiveReplay.Result result = ArchiveReplay.replay(
-                    history.getFederation(),
-                    organization::readBlock,
-                    lastHeight,
-                    new MemoryStateStore(),
-                    block -> log.addBlock(
-                            block,
-                            block.getOutput().events().list().stream()
-                                    .map(logged -> {
-                                        Event.Builder event = logged.toBuilder();
-                                        faults.getOrDefault(id, _ -> {}).accept(event);
-                                        return event.build();
-                                    })
-                                    .toList()));
-            audit.addLog(log, result.chainState(), otherArchives.getOrDefault(id, organization::readBlock));
+            List<SealedBlock> blocks = replayBlocks(organization).subList(0, lastHeight);
+            blocks.forEach(block -> log.addBlock(
+                    block,
+                    block.getOutput().events().list().stream()
+                            .map(logged -> {
+                                Event.Builder event = logged.toBuilder();
+                                faults.getOrDefault(id, _ -> {}).accept(event);
+                                return event.build();
+                            })
+                            .toList()));
+            audit.addLog(
+                    log, blocks.getLast().getChainState(), otherArchives.getOrDefault(id, organization::readBlock));
         }
         return audit.check(history.getFederation());
+    }
+
+    /** Replays each archive once, because a test can audit every prefix of it. */
+    private List<SealedBlock> replayBlocks(ScriptedOrganization organization) throws VerificationException {
+        List<SealedBlock> blocks = replayedBlocks.computeIfAbsent(organization.getId(), _ -> new ArrayList<>());
+        if (blocks.isEmpty()) {
+            ArchiveReplay.replay(
+                    history.getFederation(),
+                    organization::readBlock,
+                    organization.getBlocks().size(),
+                    new MemoryStateStore(),
+                    blocks::add);
+        }
+        return blocks;
     }
 }

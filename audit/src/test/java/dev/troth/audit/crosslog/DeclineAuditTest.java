@@ -63,7 +63,7 @@ class DeclineAuditTest extends AuditScenario {
 
         assertThat(runAudit()).isEqualTo(new CrossLogAudit.Report(12, 14, 3, 0, List.of(), List.of()));
         assertThat(observed)
-                .containsAll(EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
+                .containsAll(expectedKinds)
                 .containsAll(EnumSet.complementOf(EnumSet.of(NoticeReason.UNRECOGNIZED)))
                 .contains(ABORT_REASON_EXPIRED, DISPOSITION_DECLINED, EscrowEvent.KindCase.COMMITMENTS_PRUNED);
     }
