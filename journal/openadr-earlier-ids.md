@@ -34,3 +34,5 @@ With more, the file must survive until that id's cancellation is answered.
 
 **Cost.** A second read of the feed at start, only if a current chain has an effect that expired since the file was written. More
 cancellations of ids that the controller never had. Two fields in the state file.
+
+The log does have the order of those declines. See [openadr-logged-answers.md](openadr-logged-answers.md).

@@ -29,3 +29,6 @@ declined, which `OldReplicaProductTest` shows.
 
 **Cost.** Two fields and a parameter in the API. For an effect whose product is not its round's, one read of each block that has events of
 its resource between the offer and the answer, once per adapter process.
+
+**Since 0.4.0** the adapter needs replicas of 0.3.0 or later, so the guess, its wrong case and the two tests of older replicas are deleted. A
+replica that reports no product now causes HTTP 503, and a log line that asks for the upgrade.

@@ -17,3 +17,5 @@ answered, and an answer to a possible cancellation is not logged. That mark is n
 **Cost.** One case is open again. An operator restores both an old state file and an old federation file, the id was cancelled in between, and the
 controller ignores a cancelled id. The effect then stays acknowledged, and is not delivered. Until an answer arrives, the adapter's inputs equal
 those of a slow controller with intact files. `keepsAnIgnoredIdAcknowledgedIfOldStateAndFederationFilesAreRestored` is the expected failure.
+
+That case is closed by [openadr-logged-answers.md](openadr-logged-answers.md).

@@ -42,3 +42,5 @@ gives the adapter the same inputs, so a decline could be wrong too.
 | --- | --- |
 | The event joined two chains. Its number may be from before that, when the second chain was a separate event. | `keepsAJoinedEffectAcknowledgedIfAnOutageOutlastsItAfterFileIsLost` |
 | The id has been replaced, and the number is not 0, so it may be the cancellation's. | `discardsAnOptOutToARepeatOfAReplacedEventAfterFileIsLost` |
+
+Both are closed by [openadr-logged-answers.md](openadr-logged-answers.md).

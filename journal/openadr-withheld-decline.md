@@ -20,3 +20,5 @@ Three narrower designs were rejected by reasoning, because each exchanges this r
 | The state file lists the event without the effect | An old file equals a current one. The id may have been cancelled since, or the controller may hold it with the declined effect. |
 | A stored list says that the effect was never sent | Every later id of the chain depends on that list, so a lost file leaves 2^k ids to cancel. |
 | This process has sent every version | The replacement moves to the next restart, which must keep ids. |
+
+The adapter's own decline no longer replaces the event. See [openadr-logged-answers.md](openadr-logged-answers.md).

@@ -25,6 +25,7 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
@@ -238,6 +239,73 @@ class OpenAdrTest {
 
         assertThat(distribution.listTexts("eventID")).containsAll(heldIds).hasSize(4);
         assertThat(distribution.listTexts("eventStatus")).containsExactly("cancelled", "cancelled", "cancelled", "far");
+    }
+
+    /** Number 0 can also denote the first effect alone. Only the logged reason of the optIn shows that it had both. */
+    @Test
+    void declinesEveryEffectOfAnAcceptedVersionAfterStateFileIsLost() throws Exception {
+        putResource("oven", "shed");
+        startServer("oven", "");
+        ven.poll("oven");
+        issueEffect("oven-1", "oven", 0);
+        issueEffect("oven-2", "oven", 1800);
+        assertThat(ven.poll("oven").listTexts("modificationNumber")).containsExactly("0");
+        ven.answerEvent("oven", toId("oven-1"), 0, "optIn", 200);
+        // These blocks fill more than one page of the resource's history.
+        IntStream.range(0, 40)
+                .forEach(index -> await(admin.prepareResourceUpdate("oven", terms -> terms.setCapacityKw(100 + index))
+                        .thenCompose(admin::putResource)));
+        stopServer();
+        deleteState();
+        startServer("oven", "");
+
+        assertThat(ven.answerEvent("oven", toId("oven-1"), 0, "optOut", 200).getCode())
+                .isEqualTo(200);
+        assertThat(getResponse("oven-2", "oven-2")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"x", "0", "1", "999999999"})
+    void refusesAnInvalidHistoryCursor(String cursor) {
+        var request =
+                GetResourceRequest.newBuilder().setName("idle").setHistory(true).setAfter(cursor);
+
+        assertThatThrownBy(() -> await(admin.getResource(request.build())))
+                .hasMessageContaining("after must be the next_cursor");
+    }
+
+    @Test
+    void derivesNoIdFromAnUnverifiedEffectThatItDeclined() throws Exception {
+        putResource("fan", "shed");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            long nowMillis = System.currentTimeMillis();
+            await(admin.openRound(OpenRoundRequest.newBuilder()
+                    .setName("fan-1")
+                    .setTerms(RoundTerms.newBuilder()
+                            .setTargetKw(1)
+                            .setDeadlineMillis(nowMillis + 4_000)
+                            .setWindow(Window.newBuilder()
+                                    .setStartMillis(nowMillis)
+                                    .setEndMillis(windowStart.plusSeconds(1800).toEpochMilli())))
+                    .build()));
+            await(admin.submitPledge(createPledge("fan-1", "fan-1", "fan", 1)));
+        }
+        await(admin.awaitOutcome(toId("fan-1")));
+        try (TrothClient client = createClientWithoutHomeKeys()) {
+            startServer("fan", "", client);
+            ven.poll("fan");
+            stopServer();
+        }
+        assertThat(getResponse("fan-1", "fan-1")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+        issueEffect("fan-2", "fan", 0);
+        deleteState();
+        startServer("fan", "");
+
+        Response distribution = ven.poll("fan");
+        assertThat(distribution.listTexts("eventID")).endsWith(toId("fan-2"));
+        assertThat(distribution.listTexts("eventStatus"))
+                .containsOnlyOnce("far")
+                .endsWith("far");
     }
 
     @Test

@@ -61,6 +61,7 @@ final class ResourceSnapshot implements ResourceView {
     private final List<EscrowHolder> holders;
     private final long nowMillis;
     private final int entryCount;
+    private final long lastEventHeight;
 
     ResourceSnapshot(ResourceActor resource, long nowMillis, Rules rules) {
         Holdings holdings = resource.getHoldings();
@@ -84,6 +85,7 @@ final class ResourceSnapshot implements ResourceView {
                 + limits.countEntries();
         holders = listHolders(holdings, nowMillis);
         this.nowMillis = nowMillis;
+        lastEventHeight = resource.getLastHeight();
     }
 
     @Override
@@ -92,11 +94,28 @@ final class ResourceSnapshot implements ResourceView {
     }
 
     @Override
-    public Resource toProto() {
+    public long getLastEventHeight() {
+        return lastEventHeight;
+    }
+
+    @Override
+    public long computeFreeKw(Window window) {
+        Capacity capacity = createCapacity();
+        return describeInterval(capacity, listFittingClaims(capacity), window, Amounts.ZERO)
+                .getFreeKw();
+    }
+
+    private Capacity createCapacity() {
         Capacity capacity = new Capacity(limits, prunedEnergy);
         reservations.forEach(reserved -> capacity.add(reserved.window, reserved.committedKw + reserved.firmKw, 0, 0));
         claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
         grantedKwByWindow.forEach((window, kw) -> capacity.add(window, 0, 0, kw));
+        return capacity;
+    }
+
+    @Override
+    public Resource toProto() {
+        Capacity capacity = createCapacity();
         return summary.toBuilder()
                 .addAllEscrow(listIntervals(capacity))
                 .addAllHolders(markExcess(capacity))
@@ -108,8 +127,7 @@ final class ResourceSnapshot implements ResourceView {
     private List<EscrowInterval> listIntervals(Capacity capacity) {
         int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
         NavigableMap<Long, Amounts> increments = collectIncrements();
-        List<Fitting> fittingClaims =
-                claims.stream().map(claimed -> findFitting(capacity, claimed)).toList();
+        List<Fitting> fittingClaims = listFittingClaims(capacity);
         List<EscrowInterval> intervals = new ArrayList<>();
         Amounts amounts = new Amounts(limits.terms().getCapacityKw(), 0, 0, 0);
         for (Map.Entry<Long, Amounts> step : increments.entrySet()) {
@@ -148,6 +166,10 @@ final class ResourceSnapshot implements ResourceView {
         List<long[]> heldKwByClaim = new ArrayList<>();
         claimed.listLargestFirst().forEach(claim -> heldKwByClaim.add(claim.listHeldKw()));
         return new Claimed(claimed.getWindow(), claimed.lockedKw, heldKwByClaim);
+    }
+
+    private List<Fitting> listFittingClaims(Capacity capacity) {
+        return claims.stream().map(claimed -> findFitting(capacity, claimed)).toList();
     }
 
     private static Fitting findFitting(Capacity capacity, Claimed claimed) {

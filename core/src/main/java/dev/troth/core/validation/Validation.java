@@ -21,6 +21,7 @@ import dev.troth.proto.RegisterToken;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ public final class Validation {
 
     public static @Nullable ApiError validateRoundTerms(RoundTerms terms) {
         return runCheck(() -> TermsChecks.checkRound(terms));
+    }
+
+    public static @Nullable ApiError validateWindow(Window window) {
+        return runCheck(() -> FieldChecks.checkWindow("window", window, Limits.MAX_WINDOW_MILLIS));
     }
 
     /** Validates an offer from the organization {@code senderId}, which may pledge only its own resources. */

@@ -3,6 +3,7 @@ package dev.troth.node.api;
 import com.google.protobuf.Message;
 import dev.troth.core.validation.Defaults;
 import dev.troth.core.validation.Validation;
+import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
@@ -22,11 +23,13 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Role;
+import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -50,6 +53,7 @@ final class StateReads {
     private final ReceiptReader receipts;
     private final PledgeDecoder decoder;
     private final ArchivedOffers offers;
+    private final EffectHistoryReader effectHistory;
 
     /** A resource's view is built on {@code smallViewExecutor} or {@code bulkExecutor}, so that no effect waits for it. */
     StateReads(
@@ -65,10 +69,12 @@ final class StateReads {
         this.receipts = receipts;
         this.decoder = new PledgeDecoder(bulkExecutor);
         this.offers = new ArchivedOffers(replica, bulkExecutor);
+        this.effectHistory = new EffectHistoryReader(replica, bulkExecutor);
     }
 
     CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
         Parameters.requireName("name", request.getName());
+        Optional<Window> window = parseWindow(request);
         return read(
                 caller, request.getStale(), queries -> queries.getResource(request.getName()), (resource, scope) -> {
                     String id = Identifiers.join(replica.getOrganizationId(), request.getName());
@@ -77,9 +83,34 @@ final class StateReads {
                                 ErrorCode.ERROR_CODE_NOT_FOUND, "resource " + id + " does not exist");
                     }
                     scope.require(id, "resource " + id);
+                    if (request.getHistory()) {
+                        return effectHistory.readPage(id, resource.getLastEventHeight(), request.getAfter());
+                    }
                     return CompletableFuture.supplyAsync(
-                            resource::toProto, resource.isLarge() ? bulkExecutor : smallViewExecutor);
+                            () -> describeResource(resource, window),
+                            resource.isLarge() ? bulkExecutor : smallViewExecutor);
                 });
+    }
+
+    private static Optional<Window> parseWindow(GetResourceRequest request) {
+        if (request.getStartMillis() == 0 && request.getEndMillis() == 0) {
+            return Optional.empty();
+        }
+        Window window = Window.newBuilder()
+                .setStartMillis(request.getStartMillis())
+                .setEndMillis(request.getEndMillis())
+                .build();
+        ApiError invalid = Validation.validateWindow(window);
+        if (invalid != null) {
+            throw new ApiException(invalid);
+        }
+        return Optional.of(window);
+    }
+
+    private static Resource describeResource(ResourceView view, Optional<Window> window) {
+        Resource.Builder resource = view.toProto().toBuilder();
+        window.map(view::computeFreeKw).ifPresent(resource::setFreeKw);
+        return resource.build();
     }
 
     CompletableFuture<CheckResourceResponse> checkResource(

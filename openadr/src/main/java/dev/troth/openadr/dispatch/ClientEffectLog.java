@@ -4,7 +4,6 @@ import static dev.troth.client.TrothClient.await;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.openadr.dispatch.EffectSnapshot.Change;
@@ -31,6 +30,7 @@ import dev.troth.protocol.Identifiers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,6 +57,7 @@ final class ClientEffectLog implements EffectLog {
     private final TrothClient client;
     private final String resourceId;
     private final String product;
+    private final EffectHistory effectHistory;
     private final Map<String, CertifiedEffect> effectsById = new LinkedHashMap<>();
     private final Map<String, EffectResponse> responsesById = new HashMap<>();
     /** The changes that the feed has shown. Under rules version 1 it has no declines. */
@@ -69,8 +70,8 @@ final class ClientEffectLog implements EffectLog {
     private final Map<String, String> withholdingCausesById = new LinkedHashMap<>();
     /** The withheld effects whose outcome could not be verified. Each snapshot tries again. */
     private final Map<String, Effect> unverifiedEffectsById = new LinkedHashMap<>();
-    /** The round's product for each effect whose own product is not known yet. */
-    private final Map<String, String> uncheckedRoundProductsById = new HashMap<>();
+    /** The verified effects whose product has not been read yet. */
+    private final Set<String> uncheckedProductIds = new HashSet<>();
 
     private Set<String> unorderedDeclinedIds = Set.of();
     private String cursor = "";
@@ -82,6 +83,7 @@ final class ClientEffectLog implements EffectLog {
         this.product = product;
         this.client = client;
         this.resourceId = resourceId;
+        this.effectHistory = new EffectHistory(client, resourceId);
     }
 
     @Override
@@ -127,6 +129,7 @@ final class ClientEffectLog implements EffectLog {
             }
         }
         history.removeIf(change -> !effectsById.containsKey(change.effect().id()));
+        effectHistory.retainEffects(effectsById.keySet());
         certifyEffects(List.copyOf(unverifiedEffectsById.values()));
         // Reading the feed again after a decline makes the snapshot a prefix of the log, which PastEvents can replay.
         do {
@@ -137,7 +140,51 @@ final class ClientEffectLog implements EffectLog {
                 .filter(effect -> isDeclined(effect.id()) && !changes.contains(new Change(effect, true)))
                 .map(CertifiedEffect::id)
                 .collect(Collectors.toSet());
-        return createSnapshot(effect -> isWithheld(effect.id()) || otherProductIds.contains(effect.id()));
+        effectHistory.loadEntries(listResponseKeys(EffectResponse.EFFECT_RESPONSE_DECLINED));
+        return createSnapshot(effect ->
+                isWithheld(effect.id()) || otherProductIds.contains(effect.id()) || isDeclinedUnsent(effect.id()));
+    }
+
+    @Override
+    public boolean isDeclinedUnsent(String effectId) {
+        var key = new EffectHistory.Key(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED);
+        return effectHistory.getEntry(key).getReason().equals(ResponseReasons.WITHHELD);
+    }
+
+    @Override
+    public Map<String, Opt> readOptIns() {
+        Map<String, Opt> optIns = new HashMap<>();
+        List<EffectHistory.Key> keys = listResponseKeys(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        effectHistory.loadEntries(keys);
+        for (EffectHistory.Key key : keys) {
+            ResponseReasons.parseOptIn(effectHistory.getEntry(key).getReason())
+                    .ifPresent(optIn -> optIns.put(key.effectId(), optIn));
+        }
+        return optIns;
+    }
+
+    private List<EffectHistory.Key> listResponseKeys(EffectResponse lastResponse) {
+        return effectsById.keySet().stream()
+                .filter(id -> responsesById.get(id) == lastResponse)
+                .map(id -> new EffectHistory.Key(id, lastResponse))
+                .toList();
+    }
+
+    @Override
+    public List<Change> readLogOrder(List<Change> changes) {
+        effectHistory.loadEntries(changes.stream().map(ClientEffectLog::toKey).toList());
+        return changes.stream()
+                .sorted(Comparator.comparingLong(
+                        change -> effectHistory.getEntry(toKey(change)).getSequence()))
+                .toList();
+    }
+
+    private static EffectHistory.Key toKey(Change change) {
+        return new EffectHistory.Key(
+                change.effect().id(),
+                change.isDecline()
+                        ? EffectResponse.EFFECT_RESPONSE_DECLINED
+                        : EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
     }
 
     @Override
@@ -315,7 +362,7 @@ final class ClientEffectLog implements EffectLog {
         }
         unverifiedEffectsById.remove(effect.getId());
         withholdingCausesById.remove(effect.getId());
-        uncheckedRoundProductsById.put(effect.getId(), round.getTerms().getProduct());
+        uncheckedProductIds.add(effect.getId());
         return round;
     }
 
@@ -340,22 +387,23 @@ final class ClientEffectLog implements EffectLog {
         Map<String, CompletableFuture<Pledge>> pledgesById = new LinkedHashMap<>();
         for (CertifiedEffect effect : effectsById.values()) {
             boolean mayChange = effect.end().isAfter(now) && !isDeclined(effect.id());
-            if (mayChange || uncheckedRoundProductsById.containsKey(effect.id())) {
+            if (mayChange || uncheckedProductIds.contains(effect.id())) {
                 pledgesById.put(
                         effect.id(),
                         unverifiedClient.getPledge(GetPledgeRequest.newBuilder()
                                 .setRoundId(effect.roundId())
                                 .setName(Identifiers.getName(effect.id()))
-                                .setWithProduct(uncheckedRoundProductsById.containsKey(effect.id()))
+                                .setWithProduct(uncheckedProductIds.contains(effect.id()))
                                 .build()));
             }
         }
         List<String> undeclinedIds =
                 pledgesById.keySet().stream().filter(id -> !isDeclined(id)).toList();
-        Supplier<Resource> resourceSupplier = Suppliers.memoize(this::readResource);
         pledgesById.forEach((id, response) -> {
             Pledge pledge = await(response);
-            checkProduct(id, pledge, resourceSupplier);
+            if (uncheckedProductIds.contains(id)) {
+                checkProduct(id, pledge.getProduct());
+            }
             responsesById.put(id, pledge.getEffectResponse());
             if (declinesLostConditions
                     && pledge.getConditionLost()
@@ -366,25 +414,15 @@ final class ClientEffectLog implements EffectLog {
         return undeclinedIds.stream().anyMatch(this::isDeclined);
     }
 
-    /** Withholds an effect of another product. One whose product is in doubt is checked again at the next read. */
-    private void checkProduct(String effectId, Pledge pledge, Supplier<Resource> resourceSupplier) {
-        String roundProduct = uncheckedRoundProductsById.get(effectId);
-        if (roundProduct == null) {
-            return;
+    /** Withholds an effect of another product. */
+    private void checkProduct(String effectId, String effectProduct) {
+        if (effectProduct.isEmpty()) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "effect_id=" + effectId + " has no product; upgrade the replicas to release 0.3.0 or later");
         }
-        String effectProduct = EffectProducts.findProduct(pledge, roundProduct, resourceSupplier)
-                .orElse(null);
-        if (effectProduct == null) {
-            withholdingCausesById.put(
-                    effectId,
-                    "its resource's product may have changed, and the replica's release does not report a pledge's"
-                            + " product; upgrade the replicas");
-            return;
-        }
-        uncheckedRoundProductsById.remove(effectId);
-        if (effectProduct.equals(product)) {
-            withholdingCausesById.remove(effectId);
-        } else {
+        uncheckedProductIds.remove(effectId);
+        if (!effectProduct.equals(product)) {
             otherProductIds.add(effectId);
             withholdingCausesById.put(
                     effectId, "it has product=" + effectProduct + ", but the VEN's sign is for product=" + product);
@@ -401,7 +439,8 @@ final class ClientEffectLog implements EffectLog {
         return withholdingCausesById.containsKey(effectId) && !isDeclined(effectId);
     }
 
-    private boolean isDeclined(String effectId) {
+    @Override
+    public boolean isDeclined(String effectId) {
         return responsesById.get(effectId) == EffectResponse.EFFECT_RESPONSE_DECLINED;
     }
 
@@ -412,7 +451,7 @@ final class ClientEffectLog implements EffectLog {
         otherProductIds.remove(effectId);
         withholdingCausesById.remove(effectId);
         unverifiedEffectsById.remove(effectId);
-        uncheckedRoundProductsById.remove(effectId);
+        uncheckedProductIds.remove(effectId);
         lastExpiredEnd = Collections.max(List.of(lastExpiredEnd, end));
     }
 

@@ -45,6 +45,17 @@ interface EffectLog {
     /** Returns whether a response was logged, as of the last snapshot or {@link #recordResponse}. */
     boolean isAnswered(String effectId);
 
+    boolean isDeclined(String effectId);
+
+    /** Returns whether the effect was declined with {@link ResponseReasons#WITHHELD}, as of the last snapshot. */
+    boolean isDeclinedUnsent(String effectId);
+
+    /** Returns, by effect id, the VEN's answer that acknowledged the effect. Another client's is omitted. */
+    Map<String, Opt> readOptIns();
+
+    /** Returns {@code changes} in the order in which they were logged. */
+    List<EffectSnapshot.Change> readLogOrder(List<EffectSnapshot.Change> changes);
+
     /** Writes nothing if the last snapshot had this response already. */
     void recordResponse(String effectId, EffectResponse response, String reason);
 }

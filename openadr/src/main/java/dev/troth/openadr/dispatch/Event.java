@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Event(String id, long modificationNumber, boolean cancelled, List<CertifiedEffect> effects) {
     public record Interval(Duration duration, long kw) {}
+
+    static Map<String, Event> indexById(List<Event> events) {
+        Map<String, Event> eventsById = new LinkedHashMap<>();
+        events.forEach(event -> eventsById.put(event.id(), event));
+        return eventsById;
+    }
 
     public Instant getStart() {
         return Collections.min(effects.stream().map(CertifiedEffect::start).toList());

@@ -23,7 +23,7 @@ final class EventSchedule {
     private static final int ID_SUFFIX_BYTES = 8;
 
     /** The period that overlapping, undeclined effects cover. */
-    private record Chain(Instant start, Instant end) {}
+    record Chain(Instant start, Instant end) {}
 
     private EventSchedule() {}
 
@@ -98,7 +98,7 @@ final class EventSchedule {
         }
     }
 
-    private static List<Chain> listChains(List<CertifiedEffect> effects, Set<String> declinedIds) {
+    static List<Chain> listChains(List<CertifiedEffect> effects, Set<String> declinedIds) {
         List<CertifiedEffect> effectsByStart = effects.stream()
                 .filter(effect -> !declinedIds.contains(effect.id()))
                 // In OpenADR, a duration of zero means that the event never ends.

@@ -29,8 +29,8 @@ final class PastEvents {
     /** No answer of a VEN can match it. */
     private static final long UNSENT_NUMBER = -1;
 
-    /** For the ids of releases before 0.3.0, every subset of at most this many unordered declines of a chain is replayed. */
-    static final int MAX_UNORDERED_DECLINE_COUNT = 8;
+    /** For the ids of release 0.2.0, a chain is replayed without each subset of at most this many ended declines. */
+    static final int MAX_ENDED_DECLINE_COUNT = 8;
 
     /** A chain with at most this many homes is replayed without each set of them, and a larger one without each single home. */
     private static final int MAX_COMBINED_HOME_COUNT = 4;
@@ -131,6 +131,45 @@ final class PastEvents {
     }
 
     private void replayHistory(EffectSnapshot snapshot, Predicate<CertifiedEffect> isIncluded) {
+        replayChanges(snapshot, isIncluded);
+        if (includesLegacyIds
+                && !(snapshot.unorderedDeclinedIds().isEmpty()
+                        && snapshot.deferredIds().isEmpty())) {
+            replayLegacyHistory(snapshot, isIncluded);
+        }
+    }
+
+    /** Release 0.2.0 had no generations, and hashed every decline that it knew into the id. */
+    private void replayLegacyHistory(EffectSnapshot snapshot, Predicate<CertifiedEffect> isIncluded) {
+        List<Change> changes = new ArrayList<>(snapshot.history());
+        snapshot.listEffects().stream()
+                .filter(effect -> snapshot.unorderedDeclinedIds().contains(effect.id()))
+                .forEach(effect -> changes.add(new Change(effect, true)));
+        NavigableMap<Instant, List<Change>> groupsByStart = createOverlapGroups(snapshot.listEffects());
+        log.readLogOrder(changes)
+                .forEach(change -> groupsByStart
+                        .floorEntry(change.effect().start())
+                        .getValue()
+                        .add(change));
+        for (List<Change> group : groupsByStart.values()) {
+            // That release read a response only until its effect had ended.
+            List<Change> endedDeclines = group.stream()
+                    .filter(change -> change.isDecline()
+                            && snapshot.unorderedDeclinedIds()
+                                    .contains(change.effect().id()))
+                    .filter(change -> !change.effect().end().isAfter(now))
+                    .sorted(Comparator.comparing(Change::effect, END_ORDER))
+                    .toList();
+            for (Set<Change> unknownDeclines : listSubsets(endedDeclines)) {
+                List<Change> known = group.stream()
+                        .filter(change -> !unknownDeclines.contains(change))
+                        .toList();
+                replayChanges(new EffectSnapshot(known, snapshot.lastExpiredEnd(), Set.of(), Set.of()), isIncluded);
+            }
+        }
+    }
+
+    private void replayChanges(EffectSnapshot snapshot, Predicate<CertifiedEffect> isIncluded) {
         List<Change> history = snapshot.history();
         int positionIndex = snapshot.findIndex(position);
         NavigableMap<Instant, List<Change>> groupsByStart = createOverlapGroups(snapshot.listEffects());
@@ -191,7 +230,24 @@ final class PastEvents {
         return Identifiers.getOrganizationId(effect.roundId());
     }
 
+    /** An unsent effect leaves the history at its decline. For an earlier release, it stayed. */
     private void addEvents(EffectSnapshot snapshot, List<Change> group) {
+        addChainEvents(snapshot, group);
+        Set<CertifiedEffect> unsentEffects = group.stream()
+                .filter(change -> change.isDecline()
+                        && log.isDeclinedUnsent(change.effect().id()))
+                .map(Change::effect)
+                .collect(Collectors.toSet());
+        if (!unsentEffects.isEmpty()) {
+            addChainEvents(
+                    snapshot,
+                    group.stream()
+                            .filter(change -> !unsentEffects.contains(change.effect()))
+                            .toList());
+        }
+    }
+
+    private void addChainEvents(EffectSnapshot snapshot, List<Change> group) {
         var known = new EffectSnapshot(
                 group, snapshot.lastExpiredEnd(), position.unorderedDeclinedIds(), snapshot.deferredIds());
         for (Event chainEvent : EventSchedule.listChainEvents(known, known.listOrderedDeclinedIds(), now)) {
@@ -201,20 +257,6 @@ final class PastEvents {
                                     EventSchedule.computeGeneration(chainEvent, snapshot))
                             .mapToObj(generation -> EventSchedule.formatId(chainEvent, generation)),
                     EventSchedule.applyGeneration(chainEvent, known).effects());
-        }
-        if (includesLegacyIds) {
-            addLegacyEvents(known, snapshot.unorderedDeclinedIds());
-        }
-    }
-
-    private void addLegacyEvents(EffectSnapshot group, Set<String> unorderedDeclinedIds) {
-        List<String> uncertainIds = group.listEffects().stream()
-                .map(CertifiedEffect::id)
-                .filter(unorderedDeclinedIds::contains)
-                .toList();
-        for (Set<String> subset : listSubsets(uncertainIds)) {
-            EventSchedule.listChainEvents(group, Sets.union(subset, group.listOrderedDeclinedIds()), now)
-                    .forEach(event -> addEventIds(Stream.of(event.id()), event.effects()));
         }
     }
 
@@ -227,10 +269,13 @@ final class PastEvents {
                         .forEach(id -> lastEffectsByEventId.merge(id, last, BinaryOperator.maxBy(END_ORDER))));
     }
 
-    /** Above the limit, returns the states before and after one optOut, which declines all effects of an event. */
-    private static Collection<Set<String>> listSubsets(List<String> declinedIds) {
-        Set<String> allIds = new LinkedHashSet<>(declinedIds);
-        return allIds.size() <= MAX_UNORDERED_DECLINE_COUNT ? Sets.powerSet(allIds) : List.of(Set.of(), allIds);
+    /** Above the limit, returns only the prefixes: a restart forgot the declines of the effects that had ended. */
+    private static Collection<Set<Change>> listSubsets(List<Change> declines) {
+        return declines.size() <= MAX_ENDED_DECLINE_COUNT
+                ? Sets.powerSet(new LinkedHashSet<>(declines))
+                : IntStream.rangeClosed(0, declines.size())
+                        .mapToObj(count -> Set.copyOf(declines.subList(0, count)))
+                        .toList();
     }
 
     /** Returns an empty list for each chain of overlapping effects. An event depends only on its own chain. */

@@ -3,6 +3,7 @@ package dev.troth.openadr.dispatch;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
@@ -32,6 +33,8 @@ final class InMemoryEffectLog implements EffectLog {
     boolean available = true;
     private final Set<Change> history = new LinkedHashSet<>();
     private final Set<String> unorderedDeclinedIds = new HashSet<>();
+    private final Set<Change> logOrder = new LinkedHashSet<>();
+    private final Map<String, String> reasonsById = new HashMap<>();
     private Instant expiryThreshold = Instant.EPOCH;
 
     static Instant toInstant(long minute) {
@@ -45,6 +48,7 @@ final class InMemoryEffectLog implements EffectLog {
     void addEffect(String id, String roundId, long kw, long startMinute, long endMinute) {
         effects.add(new CertifiedEffect(id, roundId, kw, toInstant(startMinute), toInstant(endMinute), time, "00"));
         history.add(new Change(effects.getLast(), false));
+        logOrder.add(new Change(effects.getLast(), false));
     }
 
     void declineEffect(String id) {
@@ -63,7 +67,8 @@ final class InMemoryEffectLog implements EffectLog {
         effects.removeIf(effect -> effect.end().isBefore(expiryThreshold));
     }
 
-    boolean isDeclined(String id) {
+    @Override
+    public boolean isDeclined(String id) {
         return responses.get(id) == EFFECT_RESPONSE_DECLINED;
     }
 
@@ -109,7 +114,26 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public EffectSnapshot readExtendedSnapshot(Instant now, Instant threshold) {
-        return createSnapshot(Instant.MIN, threshold, otherProductIds);
+        Set<String> unsentIds =
+                Maps.filterValues(reasonsById, ResponseReasons.WITHHELD::equals).keySet();
+        return createSnapshot(Instant.MIN, threshold, Sets.union(otherProductIds, unsentIds));
+    }
+
+    @Override
+    public boolean isDeclinedUnsent(String effectId) {
+        return ResponseReasons.WITHHELD.equals(reasonsById.get(effectId));
+    }
+
+    @Override
+    public Map<String, Opt> readOptIns() {
+        Map<String, Opt> optIns = new HashMap<>();
+        reasonsById.forEach((id, reason) -> ResponseReasons.parseOptIn(reason).ifPresent(opt -> optIns.put(id, opt)));
+        return optIns;
+    }
+
+    @Override
+    public List<Change> readLogOrder(List<Change> changes) {
+        return logOrder.stream().filter(Set.copyOf(changes)::contains).toList();
     }
 
     @Override
@@ -140,7 +164,12 @@ final class InMemoryEffectLog implements EffectLog {
         if (isDeclined(effectId) && response != EFFECT_RESPONSE_DECLINED) {
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, effectId + " was declined");
         }
-        responses.put(effectId, response);
+        if (responses.put(effectId, response) != response) {
+            reasonsById.put(effectId, reason);
+        }
+        effects.stream()
+                .filter(effect -> isDeclined(effect.id()))
+                .forEach(effect -> logOrder.add(new Change(effect, true)));
         effects.stream()
                 .filter(effect -> isDeclined(effect.id()) && !unorderedDeclinedIds.contains(effect.id()))
                 .forEach(effect -> history.add(new Change(effect, true)));

@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -538,29 +540,38 @@ class VenSessionTest {
         assertThat(heldEvents.values()).flatExtracting(Event::effects).containsExactly(log.effects.getFirst());
     }
 
+    /** Release 0.2.0 had sent the state before the last decline. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9, 40})
+    void cancelsTheIdOfAnEarlierReleaseAfterFileIsLost(int declineCount) throws IOException {
+        assertThat(upgradeWithoutFile(declineCount, 120, "e0")).containsExactly("a~" + declineCount);
+    }
+
+    /** Release 0.2.0 had not read one decline before its effect ended. */
     @Test
-    void cancelsTheIdOfAnEarlierReleaseAfterFileIsLost() throws IOException {
-        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT)).containsExactly("a~8");
+    void cancelsTheIdOfAnEarlierReleaseThatMissedADeclineAfterFileIsLost() throws IOException {
+        assertThat(upgradeWithoutFile(PastEvents.MAX_ENDED_DECLINE_COUNT, 70, "e3"))
+                .containsExactly("a~8");
     }
 
     /** Expected failure: the VEN should be left with one event. */
     @Test
     @Tag("known-issue")
-    void omitsTheIdOfAnEarlierReleaseWithManyUnorderedDeclinesAfterFileIsLost() throws IOException {
-        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT + 1))
+    void omitsTheIdOfAnEarlierReleaseThatMissedOneOfManyEndedDeclinesAfterFileIsLost() throws IOException {
+        assertThat(upgradeWithoutFile(PastEvents.MAX_ENDED_DECLINE_COUNT + 1, 70, "e3"))
                 .hasSize(2)
                 .contains("a~9");
     }
 
-    /** Returns the ids that the VEN is left with. Release 0.2.0 had sent it the state before the last decline. */
-    private Set<String> upgradeWithoutFile(int declineCount) throws IOException {
-        Set<String> sentDeclinedIds = new HashSet<>();
-        for (int index = 0; index < declineCount; index++) {
-            log.addEffect("e" + index, 1, 60, 120);
-            log.declineEffectUnderVersion1("e" + index);
-            sentDeclinedIds.add("e" + index);
-        }
-        sentDeclinedIds.remove("e0");
+    /** Returns the ids that the VEN is left with at minute 80. Its event reflects every decline but {@code unreadId}. */
+    private Set<String> upgradeWithoutFile(int declineCount, int endMinute, String unreadId) throws IOException {
+        List<String> declinedIds =
+                IntStream.range(0, declineCount).mapToObj(index -> "e" + index).toList();
+        declinedIds.forEach(id -> log.addEffect(id, 1, 60, endMinute));
+        declinedIds.reversed().forEach(log::declineEffectUnderVersion1);
+        Set<String> sentDeclinedIds = new HashSet<>(declinedIds);
+        sentDeclinedIds.remove(unreadId);
+        log.time = toInstant(80);
         Event legacy = EventSchedule.listChainEvents(log.readSnapshot(NOW), sentDeclinedIds, NOW)
                 .getFirst();
         Map<String, Event> heldEvents = new HashMap<>(Map.of(legacy.id(), legacy));
@@ -746,7 +757,7 @@ class VenSessionTest {
         log.addEffect("b", 5, 110, 180);
         log.time = toInstant(131);
 
-        for (int attempt = 0; attempt < RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < Confirmations.MAX_ATTEMPT_COUNT; attempt++) {
             Event event =
                     advanceTime(VenSession.RESEND_INTERVAL).distributeEvents().getFirst();
             assertThat(event.cancelled()).isFalse();
@@ -855,7 +866,7 @@ class VenSessionTest {
         log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
         log.time = toInstant(121);
 
-        for (int attempt = 0; attempt <= RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt <= Confirmations.MAX_ATTEMPT_COUNT; attempt++) {
             var _ = advanceTime(VenSession.RESEND_INTERVAL).distributeEvents();
         }
 
@@ -1040,10 +1051,8 @@ class VenSessionTest {
         assertThat(log.isDeclined(deliveredId)).isFalse();
     }
 
-    /** Expected failure: the VEN opted out of b too. The adapter's inputs equal those of a VEN that ran b as its own event. */
     @Test
-    @Tag("known-issue")
-    void keepsAJoinedEffectAcknowledgedIfAnOutageOutlastsItAfterFileIsLost() throws IOException {
+    void declinesEveryEffectOfAJoinedEventIfAnOutageOutlastsItAfterFileIsLost() throws IOException {
         log.addEffect("first", 10, 200, 260);
         log.addEffect("b", 10, 300, 360);
         log.addEffect("c", 5, 250, 310);
@@ -1055,14 +1064,14 @@ class VenSessionTest {
         session.completePendingWork();
 
         assertThat(log.responses)
+                .containsEntry("a", EFFECT_RESPONSE_ACKNOWLEDGED)
                 .containsEntry("first", EFFECT_RESPONSE_DECLINED)
-                .containsEntry("b", EFFECT_RESPONSE_ACKNOWLEDGED);
+                .containsEntry("b", EFFECT_RESPONSE_DECLINED)
+                .containsEntry("c", EFFECT_RESPONSE_DECLINED);
     }
 
-    /** Expected failure: effect a should be declined. The number could also be that of the id's cancellation. */
     @Test
-    @Tag("known-issue")
-    void discardsAnOptOutToARepeatOfAReplacedEventAfterFileIsLost() throws IOException {
+    void logsAnOptOutToARepeatOfAReplacedEventAfterFileIsLost() throws IOException {
         log.addEffect("b", 10, 90, 150);
         var _ = session.distributeEvents();
         long heldNumber = answerRepeatAndRestoreFile("a").modificationNumber();
@@ -1073,14 +1082,64 @@ class VenSessionTest {
 
         session.completePendingWork();
 
-        assertThat(log.responses).containsEntry("a", EFFECT_RESPONSE_ACKNOWLEDGED);
+        assertThat(log.responses).containsEntry("a", EFFECT_RESPONSE_DECLINED);
+    }
+
+    /** Distributions, answers and files are lost. Then the VEN opts out of one of its events, and never polls again. */
+    @RepeatedTest(300)
+    void declinesEveryEffectOfAnOptOutWhateverHappensToTheFile(RepetitionInfo repetition) throws IOException {
+        Random random = new Random(repetition.getCurrentRepetition());
+        Path file = stateDirectory.resolve("pump.json");
+        byte[] backup = Files.readAllBytes(file);
+        Map<String, Event> heldEvents = new TreeMap<>();
+        for (int step = 0; step < 30 || heldEvents.values().stream().allMatch(Event::cancelled); step++) {
+            advanceTime(Duration.ofSeconds(1 + random.nextInt(20)));
+            int start = 60 + random.nextInt(200);
+            String effectId =
+                    log.effects.get(random.nextInt(log.effects.size())).id();
+            switch (random.nextInt(9)) {
+                case 0, 1, 2 -> log.addEffect("e" + step, 1, start, start + 1 + random.nextInt(60));
+                case 3 -> log.declineEffect(effectId);
+                case 4 ->
+                    log.recordResponse(
+                            effectId, log.responses.getOrDefault(effectId, EFFECT_RESPONSE_ACKNOWLEDGED), "");
+                case 5 -> {
+                    Files.write(file, random.nextBoolean() ? backup : new byte[0]);
+                    session = createSession();
+                }
+                default -> {
+                    List<Event> distribution = session.distributeEvents();
+                    backup = random.nextBoolean() ? backup : Files.readAllBytes(file);
+                    if (random.nextInt(4) > 0) {
+                        receiveDistribution(distribution, heldEvents, random.nextBoolean());
+                    }
+                }
+            }
+        }
+        List<Event> runningEvents =
+                heldEvents.values().stream().filter(event -> !event.cancelled()).toList();
+        Event refused = runningEvents.get(random.nextInt(runningEvents.size()));
+        if (random.nextInt(4) > 0) {
+            Files.write(file, random.nextBoolean() ? backup : new byte[0]);
+            session = createSession();
+        }
+
+        sendOptOutDuringOutage(refused.id(), refused.modificationNumber());
+        log.time = toInstant(400);
+        runWithoutPollUntil(toInstant(402));
+
+        assertThat(refused.effects())
+                .as("seed=%d event=%s", repetition.getCurrentRepetition(), refused)
+                .allMatch(effect -> log.isDeclined(effect.id()));
     }
 
     /** The VEN holds effects b and c as number 0, which can also denote b alone. It opts out after a second start. */
     private void sendOptOutToTwoEffectsWithoutFile() throws IOException {
         log.addEffect("b", 10, 200, 260);
         log.addEffect("c", 10, 210, 270);
-        applyDistribution(new HashMap<>());
+        var _ = session.distributeEvents();
+        // Another client's acknowledgements do not name the version.
+        log.effects.forEach(effect -> log.recordResponse(effect.id(), EFFECT_RESPONSE_ACKNOWLEDGED, ""));
         restartWithoutFile();
         session.completePendingWork();
         session = createSession();
@@ -1144,7 +1203,7 @@ class VenSessionTest {
         log.withheldEffects.clear();
         session = createSession();
 
-        for (int attempt = 0; attempt <= RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt <= Confirmations.MAX_ATTEMPT_COUNT; attempt++) {
             assertThat(advanceTime(VenSession.RESEND_INTERVAL).distributeEvents())
                     .allMatch(event -> event.modificationNumber() >= log.time.getEpochSecond());
         }
@@ -1254,14 +1313,15 @@ class VenSessionTest {
         assertThat(log.isDeclined("b")).isTrue();
     }
 
-    /** Expected failure: the VEN ignores id b after its cancellation, so the effect should be declined. */
+    /** The VEN ignores id b after its cancellation. */
     @Test
-    @Tag("known-issue")
-    void keepsAnIgnoredIdAcknowledgedIfOldStateAndFederationFilesAreRestored() throws IOException {
+    void declinesAnIgnoredIdIfOldStateAndFederationFilesAreRestored() throws IOException {
         var _ = cancelEventAndRestoreBothFiles();
+        var _ = exhaustAttempts();
 
-        assertThat(exhaustAttempts()).extracting(Event::id, Event::cancelled).contains(tuple("b", false));
-        assertThat(log.responses).containsEntry("b", EFFECT_RESPONSE_ACKNOWLEDGED);
+        assertThat(advanceTime(Confirmations.SLOW_ANSWER_TIMEOUT).distributeEvents())
+                .allMatch(Event::cancelled);
+        assertThat(log.isDeclined("b")).isTrue();
     }
 
     @Test
@@ -1292,7 +1352,7 @@ class VenSessionTest {
 
     /** Polls without answering until every attempt for a restored id has expired. Returns the next distribution. */
     private List<Event> exhaustAttempts() {
-        for (int attempt = 0; attempt < RestoredIds.MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < Confirmations.MAX_ATTEMPT_COUNT; attempt++) {
             assertThat(session.distributeEvents()).isNotEmpty();
             advanceTime(VenSession.RESEND_INTERVAL);
         }
@@ -1382,6 +1442,11 @@ class VenSessionTest {
             assertThat(e).hasMessageContaining("cannot be sent");
             return;
         }
+        receiveDistribution(distribution, heldEvents, isAnswerDelivered);
+    }
+
+    private void receiveDistribution(
+            List<Event> distribution, Map<String, Event> heldEvents, boolean isAnswerDelivered) {
         for (Event event : distribution) {
             Event held = heldEvents.get(event.id());
             if (held == null || held.modificationNumber() < event.modificationNumber()) {
@@ -1412,13 +1477,50 @@ class VenSessionTest {
         log.available = true;
     }
 
-    /** Expected failure: the event never had the effect, so it should keep its id. */
     @Test
-    @Tag("known-issue")
-    void replacesAnEventWhenAnOverlappingUnverifiedEffectIsDeclined() {
+    void keepsAnEventWhenTheAdapterDeclinesAnOverlappingUnverifiedEffect() throws IOException {
         log.addEffect("w", 1, 60, 90);
         log.withheldEffects.put(log.effects.getLast(), "unknown home");
         log.time = toInstant(70);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", false));
+        assertThat(log.isDeclined("w")).isTrue();
+
+        log.withheldEffects.clear();
+        restartWithoutFile();
+        assertThat(session.distributeEvents())
+                .filteredOn(event -> !event.cancelled())
+                .extracting(Event::id)
+                .containsExactly("a");
+    }
+
+    @Test
+    void cancelsAWithheldEventThatOverlapsAnUnsentDeclineAfterFileIsLost() throws IOException {
+        log.addEffect("w", "new:round", 1, 200, 300);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.time = toInstant(200);
+        var _ = session.distributeEvents();
+        log.addEffect("b", "new:round", 1, 250, 300);
+        assertThat(session.distributeEvents()).extracting(Event::id).containsExactly("b");
+
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        restartWithoutFile();
+        log.time = toInstant(250);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .contains(tuple("b", true));
+    }
+
+    /** Expected failure: the event never had the effect, so it should keep its id. */
+    @Test
+    @Tag("known-issue")
+    void replacesAnEventWhenAnotherClientDeclinesAnOverlappingUnverifiedEffect() {
+        log.addEffect("w", 1, 60, 90);
+        log.withheldEffects.put(log.effects.getLast(), "unknown home");
+        log.declineEffect("w");
 
         List<Event> events = session.distributeEvents();
 

@@ -1,0 +1,133 @@
+package dev.troth.openadr.dispatch;
+
+import com.google.common.collect.Maps;
+import dev.troth.openadr.dispatch.EffectSnapshot.Position;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the current events from the log, and adds to {@link SentEvents} what an earlier process may have sent. */
+final class EventReader {
+    /** {@code pastEvents} is null if the history needed no replay. {@code optIns} is empty after the first read. */
+    record LogRead(
+            EffectSnapshot snapshot, Instant time, @Nullable List<Event> pastEvents, Map<String, Opt> optIns) {}
+
+    private final EffectLog log;
+    private final SentEvents sentEvents;
+    private final WithheldEffects withheldEffects;
+    private final boolean mayHaveLegacyIds;
+
+    private WithheldEvents withheldEvents = new WithheldEvents(List.of(), List.of());
+    private boolean isFirstRead = true;
+    private boolean hasComparedConfigurations;
+
+    EventReader(EffectLog log, SentEvents sentEvents, WithheldEffects withheldEffects, boolean mayHaveLegacyIds) {
+        this.log = log;
+        this.sentEvents = sentEvents;
+        this.withheldEffects = withheldEffects;
+        this.mayHaveLegacyIds = mayHaveLegacyIds;
+    }
+
+    boolean hasReadLog() {
+        return !isFirstRead;
+    }
+
+    /** Makes the requests to the organization, and does not change {@link SentEvents}. */
+    LogRead readLog(Instant now) {
+        EffectSnapshot snapshot = log.readSnapshot(now);
+        Position position = sentEvents.getPosition();
+        // A replay omits withheld effects.
+        List<Event> pastEvents = isFirstRead || withheldEffects.hasReleasedEffect(now)
+                ? PastEvents.listCancellations(log, snapshot, position, mayHaveLegacyIds, now)
+                : null;
+        if (isFirstRead) {
+            withheldEvents = PastEvents.deriveWithheldEvents(log, snapshot, position, mayHaveLegacyIds, now);
+        }
+        return new LogRead(snapshot, now, pastEvents, isFirstRead ? log.readOptIns() : Map.of());
+    }
+
+    CurrentEvents applyRead(LogRead read, Instant now) {
+        EffectSnapshot snapshot = read.snapshot();
+        Map<String, Event> events = Event.indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
+        Set<String> existingIds = Set.copyOf(events.keySet());
+        events.values().removeIf(event -> !event.getEnd().isAfter(now));
+        Set<String> possiblyCancelledIds = listPossiblyCancelledIds(snapshot, events.keySet(), now);
+        for (Event event : events.values()) {
+            if (mayHaveEndedBefore(event, read.optIns(), now)
+                    || possiblyCancelledIds.contains(event.id())
+                    || sentEvents.isReused(event.id())) {
+                sentEvents.markReused(event.id());
+                sentEvents.addCancellationIfAbsent(event);
+            }
+        }
+        if (read.pastEvents() != null) {
+            sentEvents.addPastEvents(read.pastEvents(), events, now);
+            sentEvents.setExistingIds(existingIds);
+        }
+        withheldEffects.recordRead(isFirstRead, read.time());
+        isFirstRead = false;
+        cancelWithheldEvents(snapshot, events, now);
+        return new CurrentEvents(events, existingIds, snapshot.getPosition(read.time()));
+    }
+
+    /** An effect without an answer may still have been sent, if both that answer and the file were lost. */
+    private void cancelWithheldEvents(EffectSnapshot snapshot, Map<String, Event> currentEvents, Instant now) {
+        // While an effect prevents every distribution, the VEN keeps its events.
+        if (withheldEvents.listIds().isEmpty()
+                || !withheldEffects.listHeldEffects(now).isEmpty()) {
+            return;
+        }
+        if (!hasComparedConfigurations) {
+            markEventsOfCompleteConfiguration(currentEvents.values(), now);
+            hasComparedConfigurations = true;
+        }
+        List<Event> cancellations = withheldEvents.removeDueCancellations(log, snapshot, currentEvents.keySet(), now);
+        cancellations.forEach(cancellation -> sentEvents.markReused(cancellation.id()));
+        sentEvents.addPastEvents(
+                cancellations, Maps.filterKeys(currentEvents, withheldEvents.listIds()::contains), now);
+    }
+
+    /** Marks the events that a process which could send every effect would have changed or cancelled. */
+    private void markEventsOfCompleteConfiguration(Collection<Event> currentEvents, Instant now) {
+        Map<String, Event> completeEvents =
+                Event.indexById(EventSchedule.computeEvents(log.getReplaySnapshot(Instant.MAX), now));
+        for (Event event : currentEvents) {
+            Event complete = completeEvents.get(event.id());
+            if (complete == null) {
+                sentEvents.markPossiblyCancelled(event.id());
+            }
+            if (!event.hasContentOf(complete)) {
+                sentEvents.markNumberStale(event.id());
+            }
+        }
+    }
+
+    /** A decline that {@code snapshot} leaves out did cancel an id in an earlier release. */
+    private Set<String> listPossiblyCancelledIds(EffectSnapshot snapshot, Set<String> currentIds, Instant now) {
+        EffectSnapshot withAllDeclines = log.getReplaySnapshot(Instant.MIN);
+        if (withAllDeclines.equals(snapshot)) {
+            return Set.of();
+        }
+        Set<String> ids = new HashSet<>(currentIds);
+        Stream.concat(EventSchedule.computeEvents(withAllDeclines, now).stream(), sentEvents.streamEvents())
+                .filter(event -> !event.cancelled())
+                .forEach(event -> ids.remove(event.id()));
+        return ids;
+    }
+
+    /** An event can end at the VEN before a poll delivers the effect that extends it. */
+    private boolean mayHaveEndedBefore(Event event, Map<String, Opt> optIns, Instant now) {
+        Event sent = sentEvents.findEvent(event.id());
+        boolean mayBeDelivered =
+                sent == null && optIns.containsKey(event.effects().getLast().id());
+        return !event.effects().getFirst().end().isAfter(now)
+                && (sent == null || !sent.getEnd().isAfter(now))
+                && !mayBeDelivered
+                && (isFirstRead || sentEvents.hasExisted(event.id()));
+    }
+}
