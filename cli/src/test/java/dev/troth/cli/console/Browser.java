@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -62,6 +63,12 @@ final class Browser implements AutoCloseable {
     void loadPage(String url) {
         driver.get("about:blank");
         driver.get(url);
+    }
+
+    void setWindowWidth(int widthPixels) {
+        driver.manage()
+                .window()
+                .setSize(new Dimension(widthPixels, driver.manage().window().getSize().height));
     }
 
     void setFragment(String fragment) {

@@ -6,6 +6,27 @@ function getBranch(condition) {
   return condition.all_of ?? condition.any_of ?? condition.at_least;
 }
 
+function getRequiredCount(condition) {
+  const branch = getBranch(condition);
+  return condition.any_of ? 1 : (branch.count ?? branch.conditions.length);
+}
+
+/**
+ * Returns the leaves with `isFalse(leaf)` that make the condition false. Unless `isKnownFalse`, it returns none if they do
+ * not suffice for that.
+ */
+export function listFalseLeaves(condition, isFalse, isKnownFalse) {
+  const children = getBranch(condition)?.conditions;
+  if (!children) {
+    return isKnownFalse || isFalse(condition) ? [condition] : [];
+  }
+  const requiredCount = getRequiredCount(condition);
+  const falseChildren = children
+    .map((child) => listFalseLeaves(child, isFalse, isKnownFalse && requiredCount === 1))
+    .filter((leaves) => leaves.length > 0);
+  return isKnownFalse || children.length - falseChildren.length < requiredCount ? falseChildren.flat() : [];
+}
+
 export function formatCondition(condition, isNested = false) {
   const children = getBranch(condition)?.conditions.map((child) => formatCondition(child, true));
   if (condition.at_least) {
@@ -37,7 +58,7 @@ export function formatCondition(condition, isNested = false) {
 export function listReferences(condition, isAlternative = false) {
   const branch = condition && getBranch(condition);
   if (branch) {
-    const requiredCount = condition.any_of ? 1 : (branch.count ?? branch.conditions.length);
+    const requiredCount = getRequiredCount(condition);
     return branch.conditions.flatMap((child) =>
       listReferences(child, isAlternative || requiredCount < branch.conditions.length),
     );

@@ -20,11 +20,11 @@ const INTERVAL_MILLIS = 3000;
 const PAGE_SIZE = 20;
 
 const COLUMNS = [
-  { title: 'Delivery', render: (row) => formatWindow(row.window) },
-  { title: 'Resource', render: (row) => renderResourceLink(row.resource) },
+  { title: 'Delivery', render: (row) => html.div({ class: 'wrapped' }, formatWindow(row.window)) },
+  { title: 'Resource', isWrapped: true, render: (row) => renderResourceLink(row.resource) },
   { title: 'Power', isNumeric: true, render: (row) => formatPower(row.kw) },
-  { title: 'Round', render: (row) => renderRoundLink(row.roundId) },
-  { title: 'Pledge', render: (row) => row.id },
+  { title: 'Round', isWrapped: true, render: (row) => renderRoundLink(row.roundId) },
+  { title: 'Pledge', isWrapped: true, render: (row) => row.id },
   { title: 'Effect', render: ({ state }) => renderBadge(state.tone, state.label) },
   { title: 'Response', render: ({ response }) => renderBadge(response.tone, response.label) },
 ];

@@ -17,27 +17,23 @@ export class DependencyGraph {
   #targetsByKey = new Map();
   #dependentsByKey = new Map();
   #offeredKwByKey = new Map();
+  #latestIds = new Map();
+  #round;
   #lastSubgraph;
 
   /** `pledges` are in order of acceptance. `isComplete` says that they are all of the round's. */
   constructor(pledges, round = {}, isComplete = false) {
+    this.#round = round;
     // A replacement follows its original, so in reverse order its latest id is already known.
-    const latestIds = new Map();
+    const latestIds = this.#latestIds;
     for (const pledge of pledges.toReversed()) {
       latestIds.set(pledge.id, latestIds.get(pledge.replaced_by) ?? pledge.id);
     }
     pledges.forEach((pledge) => this.#nodeByPledgeId.set(pledge.id, { pledge }));
-    const resolveReference = (reference) => {
-      if (reference.kind === 'resource') {
-        return { ...reference, key: `resource ${reference.id}` };
-      }
-      const minKw = reference.minKw ?? getDefaultMinKw(this.findPledge(reference.id), round);
-      return { ...reference, minKw, key: `pledge ${latestIds.get(reference.id) ?? reference.id}` };
-    };
     for (const node of this.#nodeByPledgeId.values()) {
       const { pledge } = node;
       const isLatest = latestIds.get(pledge.id) === pledge.id;
-      node.references = isLatest ? listReferences(pledge.condition).map(resolveReference) : [];
+      node.references = isLatest ? listReferences(pledge.condition).map((each) => this.resolveReference(each)) : [];
       node.keys = isLatest ? [`pledge ${pledge.id}`, `resource ${pledge.resource}`] : [];
       node.keys.forEach((key) => appendValue(this.#targetsByKey, key, node));
       node.references.forEach(({ key }) => appendValue(this.#dependentsByKey, key, node));
@@ -46,6 +42,19 @@ export class DependencyGraph {
         this.#offeredKwByKey.set(key, (this.#offeredKwByKey.get(key) ?? 0) + getOfferedKw(pledge));
       }
     }
+  }
+
+  /** Adds the `key` of what satisfies the reference, and its default `minKw`. */
+  resolveReference(reference) {
+    if (reference.kind === 'resource') {
+      return { ...reference, key: `resource ${reference.id}` };
+    }
+    const minKw = reference.minKw ?? getDefaultMinKw(this.findPledge(reference.id), this.#round);
+    return { ...reference, minKw, key: `pledge ${this.#latestIds.get(reference.id) ?? reference.id}` };
+  }
+
+  listKeys(pledge) {
+    return this.#nodeByPledgeId.get(pledge.id).keys;
   }
 
   findPledge(pledgeId) {

@@ -1,6 +1,6 @@
 // The effects whose window has not ended, and what became of them, according to the effect feed.
 
-import { encodeUrl, getName } from './api.js';
+import { encodeUrl, getName, getOrganizationId } from './api.js';
 import { isDeclined } from './pledge-state.js';
 import { announcesDeclines } from './rules.js';
 
@@ -22,6 +22,7 @@ export class EffectFeed {
   /** By round id, a map from effect id to `{id, roundId, resource, kw, window, isLate, reasons}`. */
   #effectsByRoundId = new Map();
   #checkedRoundIds = new Set();
+  #reducedRoundIds = new Set();
 
   /** Without `resourceId`, it covers every resource that the user may see. */
   constructor(session, resourceId = '') {
@@ -44,8 +45,16 @@ export class EffectFeed {
       for (const notice of page.notices.filter((each) => !hasEnded(each))) {
         this.#getEffect(notice.effect_id, notice).reasons.add(notice.reason);
       }
+      for (const notice of page.notices.filter((each) => each.reason !== 'TARGET_LOST')) {
+        this.#reducedRoundIds.add(notice.round_id);
+      }
       this.#cursor = page.next_cursor;
     } while (page.has_more);
+  }
+
+  /** Returns whether an effect of the round is declined, has expired or has lost its condition, even after its window. */
+  hasLostEffect(roundId) {
+    return this.#reducedRoundIds.has(roundId);
   }
 
   /** A decline under rules version 1 has no notice in the feed, so only its pledge shows it. */
@@ -84,12 +93,15 @@ export class EffectFeed {
   }
 
   /** Returns `{tone, label}`. */
-  describeEffect({ isLate, reasons }) {
+  describeEffect({ roundId, isLate, reasons }) {
     const reason = Object.keys(DESCRIPTION_BY_REASON).find((each) => reasons.has(each));
     if (reason) {
       return DESCRIPTION_BY_REASON[reason];
     }
     const label = isLate ? 'Issued late' : 'Issued';
+    if (!this.#session.isConnectedTo(getOrganizationId(roundId))) {
+      return { tone: 'warning', label: `${label}; no news from the home` };
+    }
     return announcesDeclines(this.#session.status.rules_version)
       ? { tone: isLate ? 'warning' : 'good', label }
       : { tone: 'neutral', label: `${label}; may be declined` };

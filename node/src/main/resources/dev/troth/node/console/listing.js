@@ -21,7 +21,7 @@ export class Listing {
 
   /**
    * `field` names the response's list, `getSearchText(item)` returns what a search matches, and `renderLookup(name)` links
-   * to an item that a search may not have reached.
+   * to an item that a search may not have reached. The optional `annotateItems(items)` completes each page that is read.
    */
   constructor(session, options) {
     this.#options = options;
@@ -29,6 +29,7 @@ export class Listing {
     const readPage = async (limit, after) => {
       const query = new URLSearchParams({ ...options.parameters, limit, after });
       const response = await session.sendRequest(`${options.path}?${query}`);
+      await options.annotateItems?.(response[options.field]);
       return { items: response[options.field], nextCursor: response.next_cursor };
     };
     this.#poller = session.startPoller(

@@ -1,5 +1,6 @@
 import { getOrganizationId } from './api.js';
 import { DependencyGraph } from './dependency-graph.js';
+import { annotateFalseConditions } from './false-conditions.js';
 import {
   EFFECT_STATES,
   findEffectState,
@@ -49,6 +50,14 @@ export class PledgeIndex {
     /** The API does not give a pledge's product, but `pledged_kw` covers only the round's. */
     this.otherProductKw = this.isComplete && matchesTotals ? sumPledgedKw(pledges) - round.pledged_kw : 0;
     this.graph = new DependencyGraph(pledges, round, this.isComplete);
+    const hasAllOwn = !isTruncated && !this.isFiltered;
+    annotateFalseConditions(round, pledges, this.graph, { isComplete: this.isComplete, hasAllOwn });
+    this.hasFalseCondition = pledges.some((pledge) => pledge.falseLeaves?.length > 0);
+    /** The part of the round's loss that is in pledges outside this list. */
+    this.unlistedLostKw =
+      round.committed_kw -
+      (round.remaining_kw ?? round.committed_kw) -
+      sumCommittedKw(pledges.filter((pledge) => isLost(pledge) && !pledge.other_product));
     this.pledgesByFilter = applyFilters(pledges);
     /** `{id, pledgesByFilter, pledgedKw, committedKw, remainingKw}` in id order. */
     this.organizations = [...Map.groupBy(pledges, (pledge) => getOrganizationId(pledge.id))]

@@ -14,8 +14,10 @@ export class PledgePanel {
   #searchText = '';
   #table = new PagedTable(PAGE_SIZE);
   #declinePrompt;
+  #declineReasons;
 
-  constructor(declinePrompt) {
+  constructor(declinePrompt, declineReasons) {
+    this.#declineReasons = declineReasons;
     this.#declinePrompt = declinePrompt;
   }
 
@@ -34,7 +36,7 @@ export class PledgePanel {
         controls: [this.#renderSearchField(), isDecided(round) && this.#renderFilters(index)],
       },
       matches.length > 0
-        ? this.#table.render(this.#listColumns(session, round), matches)
+        ? this.#table.render(this.#listColumns(session, round, index), matches)
         : renderEmptyState(emptyText),
       this.#declinePrompt.render(round, index),
     );
@@ -73,16 +75,24 @@ export class PledgePanel {
     document.getElementById('graph')?.scrollIntoView();
   }
 
-  #listColumns(session, round) {
+  #renderReason(pledge) {
+    const declineReason = this.#declineReasons.findReason(pledge);
+    const quotation = declineReason && html.div({ class: 'clipped', title: declineReason }, `“${declineReason}”`);
+    return html.div({ class: 'wrapped' }, describePledge(pledge).reason, quotation);
+  }
+
+  #listColumns(session, round, index) {
     const toBadge = ({ tone, label }) => renderBadge(tone, label);
     const renderClipped = (text) => html.div({ class: 'clipped', title: text }, text);
     return [
       {
         title: 'Pledge',
+        isWrapped: true,
         render: ({ id }) => renderButton(id, () => this.#selectPledge(id), { class: 'link identifier' }),
       },
       {
         title: 'Resource',
+        isWrapped: true,
         render: ({ resource }) => (session.isOwn(resource) ? renderResourceLink(resource) : resource),
       },
       { title: 'Pledged', isNumeric: true, render: ({ kw }) => formatPower(kw) },
@@ -98,12 +108,13 @@ export class PledgePanel {
         render: (pledge) => formatInteger(pledge.price_per_mwh ?? 0),
       },
       { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
-      { title: 'Condition', render: ({ condition }) => (condition ? renderClipped(formatCondition(condition)) : '–') },
-      { title: 'Result', render: (pledge) => toBadge(describePledge(pledge)) },
-      isDecided(round) && {
-        title: 'Why',
-        render: (pledge) => html.div({ class: 'wrapped' }, describePledge(pledge).reason),
+      {
+        title: 'Condition',
+        isWrapped: true,
+        render: ({ condition }) => (condition ? renderClipped(formatCondition(condition)) : '–'),
       },
+      { title: 'Result', render: (pledge) => toBadge(describePledge(pledge)) },
+      (isDecided(round) || index.hasFalseCondition) && { title: 'Why', render: (pledge) => this.#renderReason(pledge) },
       round.status === 'FINALIZED' && {
         title: 'Response',
         render: (pledge) => isCommitted(pledge) && toBadge(describeResponse(pledge, session.isOwn(pledge.id))),

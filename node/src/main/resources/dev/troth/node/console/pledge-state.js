@@ -1,7 +1,10 @@
 // Interprets a pledge of the API: whether it counted, why, and what became of its effect.
-// PledgeIndex adds `isUnapplied` and `cycleNote`.
+// PledgeIndex adds `isUnapplied`, `cycleNote` and `falseLeaves`.
 
-import { formatPower } from './quantities.js';
+import { formatCondition } from './conditions.js';
+import { formatIds, formatPower } from './quantities.js';
+
+const MAX_LISTED_LEAF_COUNT = 8;
 
 const DESCRIPTION_BY_DISPOSITION = {
   CONDITION_UNMET: { tone: 'warning', label: 'Condition unmet', reason: 'Its condition was false' },
@@ -106,6 +109,10 @@ export function isExcluded(pledge) {
   return ![undefined, 'COMMITTED', 'ROUND_ABORTED'].includes(getDisposition(pledge));
 }
 
+export function hasUnmetCondition(pledge) {
+  return getDisposition(pledge) === 'CONDITION_UNMET';
+}
+
 /** In an aborted round, a `reason` marks the pledges whose condition was false as well. */
 function getDisposition(pledge) {
   return pledge.disposition === 'ROUND_ABORTED' && pledge.reason ? 'CONDITION_UNMET' : pledge.disposition;
@@ -130,6 +137,9 @@ export function describePledge(pledge) {
   }
   if (pledge.status === 'PENDING') {
     return { tone: 'warning', label: 'Pending', reason: 'The home may have accepted it' };
+  }
+  if (pledge.falseLeaves?.length > 0 && !pledge.change_pending) {
+    return { tone: 'warning', label: 'Accepted; condition false', reason: `False now: ${formatLeaves(pledge.falseLeaves)}` };
   }
   return pledge.change_pending ? { tone: 'warning', label: 'Change pending' } : { tone: 'active', label: 'Accepted' };
 }
@@ -161,9 +171,27 @@ function explainExclusion(pledge) {
   }
   if (pledge.reason) {
     const reason = REASON_FORMATS.reduce((text, format) => text.replace(...format), pledge.reason);
-    return pledge.cycleNote ? `${reason}. ${pledge.cycleNote}` : reason;
+    const otherLeaves = (pledge.falseLeaves ?? []).filter((leaf) => !isNamedByReason(leaf, pledge.reason));
+    const otherCauses = otherLeaves.length > 0 && `Also false: ${formatLeaves(otherLeaves)}`;
+    return [reason, pledge.cycleNote, otherCauses].filter(Boolean).join('. ');
+  }
+  if (pledge.falseLeaves?.length > 0) {
+    return `False: ${formatLeaves(pledge.falseLeaves)}`;
   }
   return pledge.taken_by && `The capacity went to ${pledge.taken_by.join(', ')}`;
+}
+
+function isNamedByReason(leaf, reason) {
+  const kind = reason.split(':')[0];
+  const operand = leaf[kind]?.zone ?? leaf[kind];
+  return operand !== undefined && reason.split(' ').includes(String(operand));
+}
+
+function formatLeaves(leaves) {
+  return formatIds(
+    leaves.map((leaf) => formatCondition(leaf)),
+    MAX_LISTED_LEAF_COUNT,
+  );
 }
 
 /** Returns `{tone, label}` for a committed pledge. Only its own organization (`isOwn`) knows whether it was issued. */

@@ -2,6 +2,7 @@ import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { EffectFeed } from './effect-feed.js';
 import { renderEscrowChart } from './escrow-chart.js';
+import { FreePowerPanel } from './free-power-panel.js';
 import { formatIds, formatInteger, formatPower } from './quantities.js';
 import { formatWindow } from './time.js';
 import {
@@ -43,6 +44,7 @@ export class ResourcePage {
   #session;
   #poller;
   #feed;
+  #freePowerPanel;
   #intervalTable = new PagedTable(PAGE_SIZE);
   #holderTable = new PagedTable(PAGE_SIZE);
   #budgetTable = new PagedTable(PAGE_SIZE);
@@ -51,6 +53,7 @@ export class ResourcePage {
     this.title = `${session.status.organization_id}:${name}`;
     this.#session = session;
     this.#feed = new EffectFeed(session, this.title);
+    this.#freePowerPanel = new FreePowerPanel(session, () => this.#poller.refresh());
     this.#poller = session.startPoller(
       () => this.#readResource(name),
       () => INTERVAL_MILLIS,
@@ -59,12 +62,14 @@ export class ResourcePage {
 
   /** The feed is read second, so that it has the effect of every commitment that was issued. */
   async #readResource(name) {
-    const resource = await this.#session.sendRequest(encodeUrl`/v1/resources/${name}`);
+    const requestedWindow = this.#freePowerPanel.window;
+    const path = encodeUrl`/v1/resources/${name}`;
+    const resource = await this.#session.sendRequest(`${path}?${new URLSearchParams(requestedWindow)}`);
     if (resource.holders?.some((holder) => holder.committed)) {
       await this.#feed.readNewEntries();
       await this.#feed.readUnannouncedDeclines();
     }
-    return resource;
+    return { ...resource, requestedWindow };
   }
 
   render() {
@@ -99,6 +104,7 @@ export class ResourcePage {
           ['Agents', resource.agents && formatIds(resource.agents, 10)],
         ]),
       ),
+      this.#freePowerPanel.render(resource),
       renderPanel(
         { id: 'escrow', title: 'Escrow over time' },
         intervals.length === 0

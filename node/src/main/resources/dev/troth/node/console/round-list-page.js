@@ -1,5 +1,6 @@
 import { encodeUrl } from './api.js';
 import { html } from './dom.js';
+import { EffectFeed } from './effect-feed.js';
 import { Listing } from './listing.js';
 import { formatIds, formatInteger, formatPower } from './quantities.js';
 import {
@@ -10,6 +11,7 @@ import {
   isDecidedLate,
   isHome,
   listAwaitedIds,
+  mayOmitLoss,
   renderRoundStatus,
 } from './round-state.js';
 import { formatCountdown, formatTime, formatWindow } from './time.js';
@@ -22,15 +24,18 @@ export class RoundListPage {
   #session;
   #isDecided;
   #listing;
+  #feed;
 
   constructor(session, isDecided) {
     this.#session = session;
     this.#isDecided = isDecided;
+    this.#feed = new EffectFeed(session);
     this.#listing = new Listing(session, {
       path: '/v1/rounds',
       parameters: { decided: isDecided },
       field: 'rounds',
-      getSearchText: (round) => `${round.id} ${round.product} ${describeRound(session, round).label}`,
+      annotateItems: (rounds) => this.#markOwnLosses(rounds),
+      getSearchText: (round) => `${round.id} ${round.product} ${describeRound(session, round, round.hasOwnLoss).label}`,
       renderLookup: (text) => {
         const roundId = text.includes(':') ? text : `${session.status.organization_id}:${text}`;
         return a({ href: encodeUrl`#/rounds/${roundId}` }, `Look up ${roundId}`);
@@ -57,6 +62,14 @@ export class RoundListPage {
         ),
       ),
     ];
+  }
+
+  /** A home without a link has not subtracted this organization's losses, so they are read from its feed. */
+  async #markOwnLosses(rounds) {
+    if (rounds.some((round) => round.status === 'FINALIZED' && !isCurrent(this.#session, round))) {
+      await this.#feed.readNewEntries();
+    }
+    rounds.forEach((round) => (round.hasOwnLoss = this.#feed.hasLostEffect(round.id)));
   }
 
   #listColumns() {
@@ -89,8 +102,8 @@ export class RoundListPage {
           { title: 'Deadline', render: (round) => formatTime(round.deadline) },
         ];
     return [
-      { title: 'Round', render: (round) => renderRoundLink(round.id) },
-      { title: 'Status', render: (round) => renderRoundStatus(session, round) },
+      { title: 'Round', isWrapped: true, render: (round) => renderRoundLink(round.id) },
+      { title: 'Status', render: (round) => renderRoundStatus(session, round, round.hasOwnLoss) },
       { title: 'Target', isNumeric: true, render: (round) => formatPower(round.target_kw) },
       ...statusColumns,
       { title: 'Delivery', render: (round) => formatWindow(round.window) },
@@ -108,6 +121,9 @@ export class RoundListPage {
 function renderRemainingPower(session, round) {
   if (round.status !== 'FINALIZED') {
     return '–';
+  }
+  if (round.hasOwnLoss && mayOmitLoss(session, round)) {
+    return span({ class: 'critical' }, 'Unknown');
   }
   const remainingKw = findRemainingKw(round);
   if (remainingKw === undefined) {

@@ -20,6 +20,13 @@ export function renderRoundNotices(session, round, index) {
       ),
     isDecidedLate(round) && renderNotice('warning', 'Decided after delivery began.', 'No effect was issued in time.'),
     index && renderEffectNotice(index),
+    index?.unlistedLostKw > 0 &&
+      !index.isComplete &&
+      renderNotice(
+        'critical',
+        `Lost in pledges that are not listed here: ${isCurrent(session, round) ? '' : 'at least '}${formatPower(index.unlistedLostKw)}.`,
+        'They have lost their condition, were declined or have expired.',
+      ),
   ];
 }
 

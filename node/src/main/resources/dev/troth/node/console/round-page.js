@@ -2,6 +2,7 @@ import { encodeUrl } from './api.js';
 import { BundleDownload } from './bundle-download.js';
 import { CancelPrompt } from './cancel-prompt.js';
 import { DeclinePrompt } from './decline-prompt.js';
+import { DeclineReasons } from './decline-reasons.js';
 import { renderGraphPanel } from './graph-panel.js';
 import { renderParticipantPanel } from './participant-panel.js';
 import { PledgeIndex } from './pledge-index.js';
@@ -41,7 +42,7 @@ export class RoundPage {
       (index) => (isOutdated(index, this.#summaryPoller.value) ? 0 : SUMMARY_INTERVAL_MILLIS + index.pledges.length),
     );
     const refreshRound = () => [this.#summaryPoller, this.#pledgePoller].forEach((poller) => poller.refresh());
-    this.#pledgePanel = new PledgePanel(new DeclinePrompt(session, refreshRound));
+    this.#pledgePanel = new PledgePanel(new DeclinePrompt(session, refreshRound), new DeclineReasons(session));
     this.#cancelPrompt = new CancelPrompt(session, refreshRound);
     this.#bundleDownload = new BundleDownload(session);
   }

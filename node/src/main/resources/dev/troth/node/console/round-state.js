@@ -43,6 +43,11 @@ export function findRemainingKw(round) {
   return round.remaining_kw ?? (announcesDeclines(round.rules_version) ? round.committed_kw : undefined);
 }
 
+/** Returns whether the home may not have received a known loss, or the round's rules do not make it report one. */
+export function mayOmitLoss(session, round) {
+  return round.remaining_kw === undefined || !isCurrent(session, round);
+}
+
 export function isDecidedLate(round) {
   return round.status === 'FINALIZED' && Date.parse(round.decided_at) > Date.parse(round.window.start);
 }

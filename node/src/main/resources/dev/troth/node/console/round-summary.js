@@ -3,7 +3,7 @@
 import { getOrganizationId } from './api.js';
 import { html, svg } from './dom.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
-import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome } from './round-state.js';
+import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome, mayOmitLoss } from './round-state.js';
 import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, formatWindow, toLocalTime } from './time.js';
 import { renderProperties, renderTile } from './widgets.js';
@@ -15,7 +15,7 @@ export function renderRoundSummary(session, round, index) {
   const pledgedLabel = isHome(session, round) ? 'Pledged' : `Pledged by ${session.status.organization_id}`;
   const pledgedNote = `${formatCount(round.pledge_count, 'pledge')} accepted; withdrawn ones add nothing`;
   const expiryMillis = getExpiryMillis(round);
-  const hasUnreportedLoss = index !== undefined && mayOmitLoss(session, round, index);
+  const hasUnreportedLoss = index?.hasLostPledge && mayOmitLoss(session, round);
   return section(
     { class: 'panel' },
     div(
@@ -42,11 +42,6 @@ export function renderRoundSummary(session, round, index) {
       ['Rules version', round.rules_version],
     ]),
   );
-}
-
-/** Returns whether the home may not have received a listed loss, or the round's rules do not make it report one. */
-function mayOmitLoss(session, round, index) {
-  return index.hasLostPledge && (round.remaining_kw === undefined || !isCurrent(session, round));
 }
 
 /** Returns Infinity if the round waits as long as necessary. */

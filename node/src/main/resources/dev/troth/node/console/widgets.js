@@ -73,9 +73,9 @@ export function renderButton(text, onclick, attributes = {}) {
   return button({ type: 'button', onclick, ...attributes }, text);
 }
 
-/** Each column is `{title, render(item), isNumeric}`. An item's `id`, if it has one, is the key of its row. */
+/** Each column is `{title, render(item), isNumeric, isWrapped}`. An item's `id`, if it has one, is the key of its row. */
 export function renderTable(columns, items) {
-  const getAttributes = (column) => ({ class: column.isNumeric && 'numeric' });
+  const getAttributes = (column) => ({ class: column.isNumeric ? 'numeric' : column.isWrapped && 'wrapped' });
   const renderCells = (item) => columns.map((column) => td(getAttributes(column), column.render(item)));
   return div(
     { class: 'scroller' },
