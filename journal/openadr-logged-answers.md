@@ -46,7 +46,7 @@ delivers, but does not answer a confirmation, has its effect declined. The reaso
 
 ## What remains
 
-- Release 0.2.0 stopped reading a response when its effect ended, so it could miss a decline that the log orders earlier. The log cannot show which. The replay
-  tries every subset of up to 8 ended declines of a chain, and beyond that only what a restart would have forgotten.
+- Release 0.2.0 stopped reading a response when its effect ended, so it could miss a decline that the log orders earlier. So could 0.1.0, within one poll's concurrent reads. The log cannot
+  show which. The replay still tries every subset of up to 8 declines. With more, it tries those of up to 8 ended ones, and beyond that only what a restart would have forgotten.
 - If another client declines an unverifiable effect, the event is still replaced by one of equal content. A repeated decline logs nothing, so the adapter cannot
   add its reason. The [other designs](openadr-withheld-decline.md) still exchange that replacement for a wrong dispatch.

@@ -29,8 +29,8 @@ final class PastEvents {
     /** No answer of a VEN can match it. */
     private static final long UNSENT_NUMBER = -1;
 
-    /** For the ids of release 0.2.0, a chain is replayed without each subset of at most this many ended declines. */
-    static final int MAX_ENDED_DECLINE_COUNT = 8;
+    /** For the ids of releases before 0.3.0, a chain is replayed without each subset of at most this many declines. */
+    static final int MAX_UNORDERED_DECLINE_COUNT = 8;
 
     /** A chain with at most this many homes is replayed without each set of them, and a larger one without each single home. */
     private static final int MAX_COMBINED_HOME_COUNT = 4;
@@ -139,7 +139,7 @@ final class PastEvents {
         }
     }
 
-    /** Release 0.2.0 had no generations, and hashed every decline that it knew into the id. */
+    /** Releases before 0.3.0 had no generations, and hashed every decline that they knew into the id. */
     private void replayLegacyHistory(EffectSnapshot snapshot, Predicate<CertifiedEffect> isIncluded) {
         List<Change> changes = new ArrayList<>(snapshot.history());
         snapshot.listEffects().stream()
@@ -152,21 +152,32 @@ final class PastEvents {
                         .getValue()
                         .add(change));
         for (List<Change> group : groupsByStart.values()) {
-            // That release read a response only until its effect had ended.
-            List<Change> endedDeclines = group.stream()
-                    .filter(change -> change.isDecline()
-                            && snapshot.unorderedDeclinedIds()
-                                    .contains(change.effect().id()))
-                    .filter(change -> !change.effect().end().isAfter(now))
-                    .sorted(Comparator.comparing(Change::effect, END_ORDER))
-                    .toList();
-            for (Set<Change> unknownDeclines : listSubsets(endedDeclines)) {
-                List<Change> known = group.stream()
-                        .filter(change -> !unknownDeclines.contains(change))
-                        .toList();
+            for (List<Change> known : listLegacyHistories(group, snapshot.unorderedDeclinedIds())) {
                 replayChanges(new EffectSnapshot(known, snapshot.lastExpiredEnd(), Set.of(), Set.of()), isIncluded);
             }
         }
+    }
+
+    /** Those releases could miss a decline: once its effect had ended, or in 0.1.0 between the requests of one read. */
+    private List<List<Change>> listLegacyHistories(List<Change> group, Set<String> unorderedDeclinedIds) {
+        List<Change> declines = group.stream()
+                .filter(change -> change.isDecline()
+                        && unorderedDeclinedIds.contains(change.effect().id()))
+                .sorted(Comparator.comparing(Change::effect, END_ORDER))
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<Change> history = new ArrayList<>(group);
+        if (declines.size() <= MAX_UNORDERED_DECLINE_COUNT) {
+            // The subsets then cover every state, whatever was read first.
+            history.removeAll(declines);
+            declines.forEach(decline -> history.add(history.indexOf(new Change(decline.effect(), false)) + 1, decline));
+        } else {
+            declines.removeIf(decline -> decline.effect().end().isAfter(now));
+        }
+        return listSubsets(declines).stream()
+                .map(missed -> history.stream()
+                        .filter(change -> !missed.contains(change))
+                        .toList())
+                .toList();
     }
 
     private void replayChanges(EffectSnapshot snapshot, Predicate<CertifiedEffect> isIncluded) {
@@ -271,7 +282,7 @@ final class PastEvents {
 
     /** Above the limit, returns only the prefixes: a restart forgot the declines of the effects that had ended. */
     private static Collection<Set<Change>> listSubsets(List<Change> declines) {
-        return declines.size() <= MAX_ENDED_DECLINE_COUNT
+        return declines.size() <= MAX_UNORDERED_DECLINE_COUNT
                 ? Sets.powerSet(new LinkedHashSet<>(declines))
                 : IntStream.rangeClosed(0, declines.size())
                         .mapToObj(count -> Set.copyOf(declines.subList(0, count)))

@@ -550,7 +550,7 @@ class VenSessionTest {
     /** Release 0.2.0 had not read one decline before its effect ended. */
     @Test
     void cancelsTheIdOfAnEarlierReleaseThatMissedADeclineAfterFileIsLost() throws IOException {
-        assertThat(upgradeWithoutFile(PastEvents.MAX_ENDED_DECLINE_COUNT, 70, "e3"))
+        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT, 70, "e3"))
                 .containsExactly("a~8");
     }
 
@@ -558,7 +558,7 @@ class VenSessionTest {
     @Test
     @Tag("known-issue")
     void omitsTheIdOfAnEarlierReleaseThatMissedOneOfManyEndedDeclinesAfterFileIsLost() throws IOException {
-        assertThat(upgradeWithoutFile(PastEvents.MAX_ENDED_DECLINE_COUNT + 1, 70, "e3"))
+        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT + 1, 70, "e3"))
                 .hasSize(2)
                 .contains("a~9");
     }
