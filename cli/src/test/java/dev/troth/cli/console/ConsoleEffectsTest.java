@@ -90,7 +90,7 @@ class ConsoleEffectsTest extends ConsoleScenario {
         Duration shortWindow = Duration.ofSeconds(20);
         freeze = BlockTimeFreeze.begin(cluster);
         Instant deadline = Instant.now().plus(TIME_TO_DEADLINE);
-        String longId = openRound("long", deadline, deadline, Duration.ofHours(1));
+        String longId = openRound("long", deadline, deadline.minusSeconds(1), Duration.ofHours(1));
         String shortId = openRound("short", deadline, deadline, shortWindow);
         for (String prefix : List.of("", "short-")) {
             String roundId = prefix.isEmpty() ? longId : shortId;
@@ -168,6 +168,37 @@ class ConsoleEffectsTest extends ConsoleScenario {
         browser.waitForText("main", "Finalized, with losses", "Declined: 70 MW", "Remaining Unknown");
         browser.setFragment("#/decided");
         browser.waitForText("#rounds", roundId + " Finalized 60 MW Not tracked 70 MW");
+    }
+
+    @Test
+    void showsAssuredPowerAndWarningsUntilEveryEffectIsAcknowledged() {
+        putResource(home, "boiler");
+        putResource(participant, "cable");
+        String roundId = openClosingRound("silence", id -> {
+            submitPledge(participant, id, "org-02:cable", 25_000, ALWAYS);
+            submitPledge(home, id, "org-01:boiler", 40_000, "{'requires_pledge': 'org-02:cable'}");
+        });
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("#pledges", "No response 2");
+        respondToEffect(home, "org-01:boiler", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+
+        browser.waitForText(
+                "main",
+                "Not acknowledged by org-02. The target is at risk.",
+                "Assured 0 MW",
+                "Committed 65 MW No loss reported");
+        browser.setFragment("#/decided");
+        browser.waitForText("[data-key='" + roundId + "']", "65 MW 65 MW 0 MW Unconfirmed: org-02");
+        browser.setFragment("#/resources/boiler");
+        browser.waitForText("#holders", "Consumed Issued", "Condition at risk; unconfirmed: org-02");
+        browser.clickControl("Deliveries");
+        browser.waitForText("[data-key='org-01:boiler']", "Issued Acknowledged Condition at risk; unconfirmed: org-02");
+
+        respondToEffect(participant, "org-02:cable", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        browser.waitForNoText("[data-key='org-01:boiler']", "at risk", "CLEARED");
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("#assured", "Assured 65 MW");
+        browser.waitForNoText("main", "Not acknowledged by");
     }
 
     @Test

@@ -26,6 +26,8 @@ import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
@@ -306,6 +308,27 @@ class OpenAdrTest {
         assertThat(distribution.listTexts("eventStatus"))
                 .containsOnlyOnce("far")
                 .endsWith("far");
+    }
+
+    @Test
+    void keepsAnEventThatHasAWarning() throws Exception {
+        putResource("warned", "shed");
+        issueEffect("warned", "warned", 0);
+        var request = ListEffectsRequest.newBuilder()
+                .setResource(toId("warned"))
+                .setIncludeWarnings(true)
+                .setWaitMillis(1_000);
+        Instant deadline = Instant.now().plus(TIMEOUT);
+        ListEffectsResponse page;
+        do {
+            assertThat(Instant.now()).as("the time without a warning").isBefore(deadline);
+            page = await(admin.listEffects(request.build()));
+            request.setAfter(page.getNextCursor());
+        } while (page.getWarningsCount() == 0);
+        startServer("warned", "");
+
+        assertThat(ven.poll("warned").listTexts("eventStatus")).containsExactly("far");
+        assertThat(getResponse("warned", "warned")).isEqualTo(EFFECT_RESPONSE_UNSPECIFIED);
     }
 
     @Test

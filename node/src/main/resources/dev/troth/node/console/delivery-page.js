@@ -27,6 +27,7 @@ const COLUMNS = [
   { title: 'Pledge', isWrapped: true, render: (row) => row.id },
   { title: 'Effect', render: ({ state }) => renderBadge(state.tone, state.label) },
   { title: 'Response', render: ({ response }) => renderBadge(response.tone, response.label) },
+  { title: 'Warning', isWrapped: true, render: ({ warning }) => html.span({ class: 'warning' }, warning) },
 ];
 
 /** The current and coming deliveries of the user's resources, in all rounds. */
@@ -102,7 +103,12 @@ export class DeliveryPage {
         encodeUrl`/v1/rounds/${effect.roundId}/pledges/${getName(effect.id)}`,
       );
       this.#feed.applyResponse(effect, pledge);
-      return { ...effect, state: this.#feed.describeEffect(effect), response: describeResponse(pledge, true) };
+      return {
+        ...effect,
+        state: this.#feed.describeEffect(effect),
+        response: describeResponse(pledge, true),
+        warning: this.#feed.describeWarning(effect),
+      };
     };
     const rows = await Promise.all(effects.slice(firstIndex, firstIndex + PAGE_SIZE).map(readRow));
     return { rows, firstIndex, totalCount: effects.length };

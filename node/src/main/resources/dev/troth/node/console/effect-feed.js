@@ -3,6 +3,7 @@
 import { encodeUrl, getName, getOrganizationId } from './api.js';
 import { isDeclined } from './pledge-state.js';
 import { announcesDeclines } from './rules.js';
+import { formatWarning } from './warnings.js';
 
 const PAGE_SIZE = 10_000;
 
@@ -23,6 +24,8 @@ export class EffectFeed {
   #effectsByRoundId = new Map();
   #checkedRoundIds = new Set();
   #reducedRoundIds = new Set();
+  /** A deferred effect can have a warning before it is issued. */
+  #warningsByEffectId = new Map();
 
   /** Without `resourceId`, it covers every resource that the user may see. */
   constructor(session, resourceId = '') {
@@ -38,7 +41,7 @@ export class EffectFeed {
     let page;
     do {
       const query = new URLSearchParams({ resource: this.#resourceId, limit: PAGE_SIZE, after: this.#cursor });
-      page = await this.#session.sendRequest(`/v1/effects?${query}`);
+      page = await this.#session.sendRequest(`/v1/effects?${query}&include_warnings=true`);
       for (const effect of page.effects.filter((each) => !hasEnded(each))) {
         this.#getEffect(effect.id, effect).isLate = effect.late;
       }
@@ -47,6 +50,9 @@ export class EffectFeed {
       }
       for (const notice of page.notices.filter((each) => each.reason !== 'TARGET_LOST')) {
         this.#reducedRoundIds.add(notice.round_id);
+      }
+      for (const warning of (page.warnings ?? []).filter((each) => !hasEnded(each))) {
+        this.#warningsByEffectId.set(warning.effect_id, warning);
       }
       this.#cursor = page.next_cursor;
     } while (page.has_more);
@@ -92,6 +98,18 @@ export class EffectFeed {
       .flat();
   }
 
+  /** Returns the text of the warning in force, if any. A lost effect gets no CLEARED, and has none. */
+  describeWarning({ id, reasons }) {
+    const warning = this.#warningsByEffectId.get(id);
+    const isLost = [...reasons].some((reason) => reason !== 'TARGET_LOST');
+    return warning && warning.reason !== 'CLEARED' && !isLost ? formatWarning(warning) : undefined;
+  }
+
+  /** Returns the distinct warnings of the effects of `holder`, a committed one of `holders`. */
+  listWarnings(holder, holders) {
+    return [...new Set(this.#listHolderEffects(holder, holders).flatMap((each) => this.describeWarning(each) ?? []))];
+  }
+
   /** Returns `{tone, label}`. */
   describeEffect({ roundId, isLate, reasons }) {
     const reason = Object.keys(DESCRIPTION_BY_REASON).find((each) => reasons.has(each));
@@ -109,7 +127,7 @@ export class EffectFeed {
 
   /** Returns `{tone, label, kw}` for each state among the effects of `holder`, a committed one of `holders`. */
   describeCommitment(holder, holders) {
-    const effects = holder.round_id ? this.#listEffects(holder.round_id) : this.#listUnnamedEffects(holder, holders);
+    const effects = this.#listHolderEffects(holder, holders);
     const parts = effects.map((effect) => ({ ...this.describeEffect(effect), kw: effect.kw }));
     // The effect is deferred, or the pledge was declined before the outcome and not committed.
     const unissuedKw = holder.kw - sumKw(effects);
@@ -117,6 +135,10 @@ export class EffectFeed {
       parts.push({ tone: 'warning', label: 'Not issued: deferred, or declined before the outcome', kw: unissuedKw });
     }
     return [...Map.groupBy(parts, (part) => part.label).values()].map((group) => ({ ...group[0], kw: sumKw(group) }));
+  }
+
+  #listHolderEffects(holder, holders) {
+    return holder.round_id ? this.#listEffects(holder.round_id) : this.#listUnnamedEffects(holder, holders);
   }
 
   #listEffects(roundId) {

@@ -154,6 +154,12 @@ function listHolderColumns(feed, holders) {
     { title: 'State', render: renderHoldState },
     { title: 'Effect', render: (holder) => (holder.committed ? renderEffects(holder) : '–') },
     { title: 'Delivery', render: (holder) => formatWindow(holder.window) },
+    {
+      title: 'Warning',
+      isWrapped: true,
+      render: (holder) =>
+        holder.committed && feed.listWarnings(holder, holders).map((text) => html.div({ class: 'warning' }, text)),
+    },
   ];
 }
 

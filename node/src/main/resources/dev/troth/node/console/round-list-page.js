@@ -15,6 +15,7 @@ import {
   renderRoundStatus,
 } from './round-state.js';
 import { formatCountdown, formatTime, formatWindow } from './time.js';
+import { renderAssuredCell } from './warnings.js';
 import { renderPageHeader, renderPanel, renderRoundLink } from './widgets.js';
 
 const { a, span } = html;
@@ -80,6 +81,11 @@ export class RoundListPage {
           { title: 'Remaining', isNumeric: true, render: (round) => renderRemainingPower(session, round) },
           { title: 'Committed at decision', isNumeric: true, render: (round) => formatPower(round.committed_kw) },
           {
+            title: 'Assured',
+            isWrapped: true,
+            render: (round) => renderAssuredCell(round, round.hasOwnLoss && mayOmitLoss(session, round)),
+          },
+          {
             title: 'Decided',
             render: (round) => [
               formatTime(round.decided_at),
@@ -106,7 +112,7 @@ export class RoundListPage {
       { title: 'Status', render: (round) => renderRoundStatus(session, round, round.hasOwnLoss) },
       { title: 'Target', isNumeric: true, render: (round) => formatPower(round.target_kw) },
       ...statusColumns,
-      { title: 'Delivery', render: (round) => formatWindow(round.window) },
+      { title: 'Delivery', render: (round) => html.div({ class: 'wrapped' }, formatWindow(round.window)) },
       {
         title: 'Waiting for',
         render: (round) =>

@@ -4,6 +4,7 @@ import { getOrganizationId } from './api.js';
 import { formatWithLink } from './links.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
 import { isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
+import { renderWarningNotice } from './warnings.js';
 import { renderNotice } from './widgets.js';
 
 /** `index` is absent until the pledges are read. */
@@ -18,6 +19,7 @@ export function renderRoundNotices(session, round, index) {
         `No news from the home, ${formatWithLink(session, getOrganizationId(round.id))}.`,
         isFinalized ? 'Less may remain than this page shows.' : 'It may have decided or cancelled the round.',
       ),
+    renderWarningNotice(session, round),
     isDecidedLate(round) && renderNotice('warning', 'Decided after delivery began.', 'No effect was issued in time.'),
     index && renderEffectNotice(index),
     index?.unlistedLostKw > 0 &&

@@ -17,7 +17,7 @@ export function isHome(session, round) {
 
 /** Returns whether news from the round's home can arrive. Otherwise the round may have changed since. */
 export function isCurrent(session, round) {
-  return session.isConnectedTo(getOrganizationId(round.id));
+  return !round.home_unreachable && session.isConnectedTo(getOrganizationId(round.id));
 }
 
 /** Returns the time to the deadline by the home's clock; negative after it. */
@@ -63,7 +63,8 @@ export function describeRound(session, round, hasLostPledge = false) {
       return { tone: 'critical', label: 'Finalized, now below target' };
     }
     const isReduced = round.remaining_kw !== undefined || hasLostPledge;
-    return isReduced ? { tone: 'warning', label: 'Finalized, with losses' } : { tone: 'good', label: 'Finalized' };
+    const isAtRisk = round.unconfirmed_organizations || round.home_unreachable;
+    return { tone: isReduced || isAtRisk ? 'warning' : 'good', label: isReduced ? 'Finalized, with losses' : 'Finalized' };
   }
   if (isAwaitingDecision(session, round)) {
     return { tone: 'warning', label: round.status === 'CLOSING' ? 'Closing' : 'Deadline passed' };

@@ -6,6 +6,7 @@ import { formatCount, formatIds, formatPower } from './quantities.js';
 import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome, mayOmitLoss } from './round-state.js';
 import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, formatWindow, toLocalTime } from './time.js';
+import { renderAssuredTile } from './warnings.js';
 import { renderProperties, renderTile } from './widgets.js';
 
 const { div, section, span } = html;
@@ -21,6 +22,7 @@ export function renderRoundSummary(session, round, index) {
     div(
       { class: 'tiles' },
       round.status === 'FINALIZED' && renderFinalizedTile(session, round, hasUnreportedLoss),
+      renderAssuredTile(session, round, hasUnreportedLoss),
       round.status === 'ABORTED' && renderAbortedTile(round),
       !isDecided(round) && renderHoldingTile(round, index),
       renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), pledgedNote),

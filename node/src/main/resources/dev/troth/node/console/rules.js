@@ -19,3 +19,8 @@ export function requiresNamedAmount(rulesVersion) {
 export function declinesPendingPledges(rulesVersion) {
   return rulesVersion >= 3;
 }
+
+/** Returns whether a round has `assured_kw`, and warns of effects that are not acknowledged. */
+export function warnsOfSilence(rulesVersion) {
+  return rulesVersion >= 4;
+}
