@@ -51,6 +51,9 @@ final class DisruptedWorkload {
     private static final long OPEN_MILLIS = 400;
     private static final long PRUNING_MILLIS = 180_000;
 
+    /** Rules version 4 refuses a window that ends sooner after the deadline. */
+    private static final long MIN_CLOSING_MILLIS = 7_000;
+
     private record PlannedPledge(String roundId, String id, String resourceId) {}
 
     final TestFederation federation;
@@ -156,7 +159,7 @@ final class DisruptedWorkload {
         for (Event event : events.subList(readEventCounts.getOrDefault(homeId, 0), events.size())) {
             RoundEvent round = event.getRound();
             String senderId = round.getCause().getSender();
-            if ((round.hasVotesReceived() || round.hasConfirmed() || round.hasApplied())
+            if ((round.hasVotesReceived() || round.hasGrantsReported() || round.hasConfirmed() || round.hasApplied())
                     && !senderId.equals(homeId)
                     && drawChance(outagePercent / 2)) {
                 stopOrganization(senderId);
@@ -185,6 +188,10 @@ final class DisruptedWorkload {
         String roundId = Identifiers.join(choose(ORGANIZATION_IDS), "round" + ++nameCount);
         long startMillis = deadlineMillis + choose(List.of(0, 0, 0, 20_000));
         long endMillis = startMillis + choose(List.of(80, 250, 3_000, 20_000, 60_000, 60_000));
+        if (federation.getOwner(roundId).rules.has(Feature.GRANT_CLOSING)
+                && endMillis < deadlineMillis + MIN_CLOSING_MILLIS) {
+            endMillis += MIN_CLOSING_MILLIS;
+        }
         RoundTerms.Builder terms = createRoundTerms(UNIT_KW * random.nextInt(1, 16))
                 .setDeadlineMillis(deadlineMillis)
                 .setWindow(Window.newBuilder().setStartMillis(startMillis).setEndMillis(endMillis))

@@ -1,5 +1,7 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Promises.filter;
+import static dev.troth.core.machine.Promises.getOverlapMillis;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -57,10 +59,15 @@ final class Promises {
             assertThat(organization.listInvalidMessageReasons()).isEmpty();
             EscrowOracle.checkResources(organization);
             checkNothingIsHeld(organization);
+            List<ProbeOracle.BlockState> blockStates = ProbeOracle.listBlockStates(organization);
             for (Event event : organization.events) {
                 if (event.getRound().hasOpened()) {
                     checkRound(federation, organization, event.getActorId());
                     checkReplay(federation, organization, event.getActorId());
+                    if (Rules.decode(event.getRound().getOpened().getRulesVersion())
+                            .has(Feature.GRANT_CLOSING)) {
+                        new ClosingOracle(federation, event.getActorId()).checkClosing(blockStates);
+                    }
                 }
             }
         }
@@ -167,7 +174,10 @@ final class Promises {
         assertThat(home.listRoundEvents(roundId))
                 .filteredOn(event -> event.getRound().getOfferAnswered().hasNumber())
                 .allMatch(event -> event.getTimeMillis() < round.getTerms().getDeadlineMillis());
-        for (TestOrganization organization : federation.getOrganizations()) {
+        List<String> audience =
+                home.listRoundEvents(roundId).getFirst().getRound().getOpened().getAudienceList();
+        for (TestOrganization organization :
+                filter(List.copyOf(federation.getOrganizations()), member -> audience.contains(member.id))) {
             Round view = organization.query(
                     queries -> queries.getRound(roundId, "", 1_000).toProto());
             List<Pledge> own =

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.checker.Check;
 import dev.troth.checker.CheckReport;
 import dev.troth.checker.HistoryChecker;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
-import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.EffectReport;
@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,7 +39,6 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class RandomVersion2Test {
     private static final int SEED_COUNT = Math.max(150, Integer.getInteger("troth.core.seeds", 0));
-    private static final Long SELECTED_SEED = Long.getLong("troth.core.seed");
 
     @ParameterizedTest
     @EnumSource
@@ -74,21 +72,32 @@ class RandomVersion2Test {
         if (initialRules != Rules.VERSION_1) {
             assertThat(observed)
                     .as("the workload reaches every kind of event")
-                    .containsAll(
-                            EnumSet.range(RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
-                    .containsAll(
-                            listValuesExcept(EscrowEvent.KindCase.RESOURCE_STATE, EscrowEvent.KindCase.PLEDGE_STATE))
+                    .containsAll(listValuesExcept(
+                            EscrowEvent.KindCase.RESOURCE_STATE,
+                            EscrowEvent.KindCase.PLEDGE_STATE,
+                            EscrowEvent.KindCase.LOCK_CHANGED))
+                    .contains(
+                            RoundEvent.KindCase.ACTIVATION_APPLIED,
+                            RoundEvent.KindCase.NOTICE_SENT,
+                            RoundEvent.KindCase.READINESS_CHANGED)
                     .containsAll(listValuesExcept(ParticipationEvent.KindCase.STATE))
                     .containsAll(listValuesExcept(Disposition.UNRECOGNIZED))
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)
-                    .contains((Object[]) DeclinePhase.values())
-                    // From version 3 on, an early request answers IDLE in place of TAKEN.
-                    .containsAll(
-                            initialRules == Rules.VERSION_2
-                                    ? EnumSet.allOf(EarlyChange.class)
-                                    : listValuesExcept(EarlyChange.TAKEN));
+                    .contains((Object[]) DeclinePhase.values());
+            if (!initialRules.has(Feature.GRANT_CLOSING)) {
+                assertThat(observed)
+                        .as("the workload reaches every event of closing with locks")
+                        .containsAll(EnumSet.range(
+                                RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
+                        .contains(EscrowEvent.KindCase.LOCK_CHANGED)
+                        // From version 3 on, an early request answers IDLE in place of TAKEN.
+                        .containsAll(
+                                initialRules == Rules.VERSION_2
+                                        ? EnumSet.allOf(EarlyChange.class)
+                                        : listValuesExcept(EarlyChange.TAKEN));
+            }
         } else {
             assertThat(observed)
                     .contains(
@@ -99,21 +108,18 @@ class RandomVersion2Test {
         }
     }
 
-    @Test
-    void neverThrowsWhenPeersAreFaulty() {
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
-            RandomWorkload contended = new RandomWorkload(seed, Rules.NEWEST);
-            DisruptedWorkload disrupted = new DisruptedWorkload(seed, Rules.NEWEST);
+    @ParameterizedTest
+    @EnumSource(from = "VERSION_3")
+    void neverThrowsWhenPeersAreFaulty(Rules rules) {
+        Seeds.checkAll(SEED_COUNT, seed -> {
+            RandomWorkload contended = new RandomWorkload(seed, rules);
+            DisruptedWorkload disrupted = new DisruptedWorkload(seed, rules);
             contended.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
             disrupted.federation.corruptBatches(new MessageMutator(seed)::mutateBatch);
-            try {
-                contended.run();
-                contended.federation.getOrganizations().forEach(Promises::checkCapacity);
-                disrupted.run();
-            } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("seed=" + seed, e);
-            }
-        }
+            contended.run();
+            contended.federation.getOrganizations().forEach(Promises::checkCapacity);
+            disrupted.run();
+        });
     }
 
     @Test
@@ -157,7 +163,8 @@ class RandomVersion2Test {
     }
 
     private static TestFederation runWithUpgrades(long seed, TestFederation federation, Runnable workload) {
-        federation.scheduleUpgrades(seed, Rules.NEWEST);
+        // Otherwise few rounds would close with locks.
+        federation.scheduleUpgrades(seed, seed % 2 == 0 ? Rules.VERSION_3 : Rules.NEWEST);
         workload.run();
         return federation;
     }
@@ -169,20 +176,14 @@ class RandomVersion2Test {
 
     private static Set<Object> checkSeeds(int seedCount, LongFunction<TestFederation> runSeed) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
-        (SELECTED_SEED == null ? LongStream.range(0, seedCount) : LongStream.of(SELECTED_SEED))
-                .parallel()
-                .forEach(seed -> {
-                    try {
-                        TestFederation federation = runSeed.apply(seed);
-                        Promises.checkAll(federation);
-                        federation.getOrganizations().forEach(organization -> {
-                            observeEvents(organization.events, observed);
-                            observeEarlyChanges(organization.events, observed);
-                        });
-                    } catch (AssertionError | RuntimeException | VerificationException e) {
-                        throw new AssertionError("seed=" + seed, e);
-                    }
-                });
+        Seeds.checkAll(seedCount, seed -> {
+            TestFederation federation = runSeed.apply(seed);
+            Promises.checkAll(federation);
+            federation.getOrganizations().forEach(organization -> {
+                observeEvents(organization.events, observed);
+                observeEarlyChanges(organization.events, observed);
+            });
+        });
         return observed;
     }
 
