@@ -127,7 +127,8 @@ abstract class ScriptedHome extends Scenario {
     /** Returns the messages that east has sent about the round. */
     List<StreamMessage> listSent() {
         return Promises.filter(
-                east.sent.getOrDefault(TestFederation.SCRIPTED, List.of()), message -> !message.hasControl());
+                east.sent.getOrDefault(TestFederation.SCRIPTED, List.of()),
+                message -> !message.getRoundName().isEmpty());
     }
 
     /** Returns each notice as its pledge's name, its reason, whether the effect was issued, and the remaining kW. */
