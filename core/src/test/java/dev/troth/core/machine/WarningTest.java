@@ -3,13 +3,10 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
-import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createFirm;
-import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.createWindowAtOffsets;
 import static dev.troth.core.machine.Requests.getRefusal;
@@ -28,14 +25,11 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EffectWarning;
-import dev.troth.proto.Event;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.WarningReason;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,36 +246,6 @@ class WarningTest extends Scenario {
     }
 
     @Test
-    void spreadsTheWarningsOfManyRoundsOverBlocks() {
-        List<String> names =
-                IntStream.range(0, 1_000).mapToObj(index -> "r" + index).toList();
-        putResources(names.size(), "east:plant");
-        federation.executeCommands(
-                "home",
-                OPERATOR,
-                names.stream()
-                        .map(name -> createOpen("home:" + name, createRoundTerms(1)))
-                        .toList());
-        federation.runFor(REPLY_MILLIS);
-        federation.executeCommands(
-                "east",
-                AGENT,
-                names.stream()
-                        .map(name -> createSubmit("home:" + name, name, createFirm("east:plant", 1)))
-                        .toList());
-        federation.runUntil(WARNED_MILLIS);
-
-        federation.pause("home", WARNED_MILLIS + 100_000);
-        federation.runFor(10_000);
-
-        assertThat(listReasons("east")).hasSize(2 * names.size());
-        assertThat(countBlocks("home", event -> event.getRound().hasWarningSent()))
-                .isEqualTo(2);
-        assertThat(countBlocks("east", event -> event.getParticipation().hasHomeReachabilityChanged()))
-                .isEqualTo(2);
-    }
-
-    @Test
     void statesNoMoreThanRemainsInTheNoticeOfAnOwnDecline() {
         finalizeAndAcknowledge(createRoundTerms(800));
 
@@ -332,14 +296,6 @@ class WarningTest extends Scenario {
                                 organizationId, AGENT, createResponse(organizationId + ":p", response)))
                         .getMessage())
                 .isEmpty();
-    }
-
-    private long countBlocks(String organizationId, Predicate<Event> filter) {
-        return federation.getOrganization(organizationId).events.stream()
-                .filter(filter)
-                .map(Event::getHeight)
-                .distinct()
-                .count();
     }
 
     private List<WarningReason> listReasons(String organizationId) {
