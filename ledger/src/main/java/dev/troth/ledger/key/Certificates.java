@@ -81,6 +81,18 @@ public final class Certificates {
         return header;
     }
 
+    /** Copies a certificate that may alias a whole block, and drops unknown fields, which no signature covers. */
+    public static Certificate detach(Certificate certificate) {
+        Certificate.Builder copy = Certificate.newBuilder()
+                .setHeader(ByteString.copyFrom(certificate.getHeader().toByteArray()));
+        for (ReplicaSignature signature : certificate.getSignaturesList()) {
+            copy.addSignatures(ReplicaSignature.newBuilder()
+                    .setMemberIndex(signature.getMemberIndex())
+                    .setSignature(ByteString.copyFrom(signature.getSignature().toByteArray())));
+        }
+        return copy.build();
+    }
+
     private static VerificationException createFailure(String organizationId, BlockHeader header, String reason) {
         return new VerificationException(
                 "the certificate of " + organizationId + " at height " + header.getHeight() + " is invalid: " + reason);

@@ -1,6 +1,5 @@
 package dev.troth.ledger.stream;
 
-import com.google.protobuf.ByteString;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
@@ -13,7 +12,6 @@ import dev.troth.proto.InboundStream;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Organization;
-import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamHead;
 import java.util.ArrayList;
@@ -102,7 +100,7 @@ public final class Inbox {
             KeySet keySet = epoch == 0
                     ? Objects.requireNonNull(KeySets.findInitialKeySet(federation, stream.getSender()))
                     : KeySets.getSuccessor(Certificates.parseHeader(stream.getKeyHistory((int) epoch - 1)));
-            Certificate certificate = detach(slice.getCertificate());
+            Certificate certificate = Certificates.detach(slice.getCertificate());
             BlockHeader header = Certificates.verify(federation.getId(), stream.getSender(), keySet, certificate);
             for (MessageBatch batch : slice.getBatchesList()) {
                 Batches.validate(batch);
@@ -126,10 +124,10 @@ public final class Inbox {
         }
         InboundStream.Builder next = stream.toBuilder();
         for (int epoch = stream.getKeyHistoryCount(); epoch < slice.getKeyHistoryCount(); epoch++) {
-            Certificate epochEnd = detach(slice.getKeyHistory(epoch));
+            Certificate epochEnd = Certificates.detach(slice.getKeyHistory(epoch));
             advanceEpoch(next, epochEnd, verifyCertificate(next, epochEnd));
         }
-        Certificate certificate = detach(slice.getCertificate());
+        Certificate certificate = Certificates.detach(slice.getCertificate());
         BlockHeader header = verifyCertificate(next, certificate);
         HashedSlice hashed = new HashedSlice(slice, null);
         StreamHead end = hashed.getBatches().getLast().end();
@@ -204,17 +202,5 @@ public final class Inbox {
                 .setFirst(stream.getLastCertificate())
                 .setSecond(certificate)
                 .build());
-    }
-
-    /** Copies a certificate that may alias a whole block, and drops unknown fields, which no signature covers. */
-    private static Certificate detach(Certificate certificate) {
-        Certificate.Builder copy = Certificate.newBuilder()
-                .setHeader(ByteString.copyFrom(certificate.getHeader().toByteArray()));
-        for (ReplicaSignature signature : certificate.getSignaturesList()) {
-            copy.addSignatures(ReplicaSignature.newBuilder()
-                    .setMemberIndex(signature.getMemberIndex())
-                    .setSignature(ByteString.copyFrom(signature.getSignature().toByteArray())));
-        }
-        return copy.build();
     }
 }

@@ -2,6 +2,7 @@ package dev.troth.node.replica.archive;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.runtime.SerialExecutor;
@@ -156,7 +157,7 @@ public final class ArchivedHistory implements BlockHistory {
         // Signature sets differ between replicas, so the state holds only the heights of its own certificates.
         return state.getEpochEndHeights().stream()
                 .map(height -> epochEndCertificates.computeIfAbsent(
-                        height, _ -> readBlock(height).getCertificate()))
+                        height, _ -> Certificates.detach(readBlock(height).getCertificate())))
                 .toList();
     }
 
@@ -190,7 +191,7 @@ public final class ArchivedHistory implements BlockHistory {
     private @Nullable Certificate findEpochEndCertificate(long height) {
         return epochEndCertificates.computeIfAbsent(height, _ -> {
             ArchivedBlock block = findBlock(height);
-            return block == null ? null : block.getCertificate();
+            return block == null ? null : Certificates.detach(block.getCertificate());
         });
     }
 

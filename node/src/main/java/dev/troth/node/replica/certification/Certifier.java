@@ -111,7 +111,8 @@ public final class Certifier {
     /** Takes a certificate from this replica's archive or from another replica. */
     public void offerCertificate(long height, Certificate certificate) {
         if (inbox.isExpected(height)) {
-            offeredCertificates.put(height, certificate);
+            // Caches keep a certificate for thousands of blocks.
+            offeredCertificates.put(height, Certificates.detach(certificate));
             releaseCertifiedBlocks();
         }
     }
