@@ -8,13 +8,21 @@
       <withNanoseconds>false</withNanoseconds>
       <withContext>false</withContext>
       <withMDC>false</withMDC>
+      <withMarkers>false</withMarkers>
       <withMessage>false</withMessage>
       <withArguments>false</withArguments>
       <withFormattedMessage>true</withFormattedMessage>
     </encoder>
   </appender>
+  <appender name="queue" class="dev.troth.cli.common.NonBlockingAppender">
+    <queueSize>4096</queueSize>
+    <maxFlushTime>2000</maxFlushTime>
+    <filter class="dev.troth.cli.common.RepeatedWarningFilter"/>
+    <appender-ref ref="stderr"/>
+  </appender>
+  <shutdownHook/>
   <logger name="dev.troth" level="${TROTH_LOG_LEVEL:-INFO}"/>
   <root level="WARN">
-    <appender-ref ref="stderr"/>
+    <appender-ref ref="queue"/>
   </root>
 </configuration>

@@ -18,21 +18,40 @@ import org.slf4j.LoggerFactory;
 class HaltLogTest {
     @Test
     void lastLineGivesTheCauseWhileAnotherThreadLogs(@TempDir Path directory) throws IOException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        HaltingProgram.class.getName(),
-                        directory.toString())
-                .redirectErrorStream(true)
-                .start();
+        Process process = startProgram(directory, "unblocked");
 
         assertThat(process.inputReader(UTF_8).lines().toList().getLast())
                 .contains("halting the replica", "broken invariant");
     }
 
+    @Test
+    void haltsWhileNobodyReadsTheOutput(@TempDir Path directory) throws IOException, InterruptedException {
+        Process process = startProgram(directory, "blocked");
+        try {
+            assertThat(process.waitFor()).isEqualTo(ProcessEnvironment.HALT_EXIT_STATUS);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private static Process startProgram(Path directory, String outputState) throws IOException {
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        HaltingProgram.class.getName(),
+                        directory.toString(),
+                        outputState)
+                .redirectErrorStream(true)
+                .start();
+    }
+
     static final class HaltingProgram {
         static void main(String[] arguments) {
+            if (arguments[1].equals("blocked")) {
+                // This exceeds the capacity of a pipe.
+                LoggerFactory.getLogger(HaltingProgram.class).warn("{}", "x".repeat(2 << 20));
+            }
             var identity = CertificateAuthority.create("north").issue("replica-1", List.of("localhost"));
             new ProcessEnvironment(Path.of(arguments[0]), Path.of(arguments[0], "host"), identity, "127.0.0.1:0")
                     .createExecutor("test")
@@ -40,7 +59,7 @@ class HaltLogTest {
                         throw new IllegalStateException("broken invariant");
                     });
             while (true) {
-                LoggerFactory.getLogger(HaltingProgram.class).warn("unrelated");
+                LoggerFactory.getLogger(HaltingProgram.class).warn("unrelated {}", System.nanoTime());
             }
         }
     }

@@ -14,6 +14,7 @@ import dev.troth.node.runtime.Release;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.CertificateMetrics;
 import dev.troth.node.tls.ExpiryClock;
+import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.NodeConfig;
 import java.io.UncheckedIOException;
@@ -42,7 +43,7 @@ public final class Node {
         try {
             run(Path.of(arguments[0]));
         } catch (RuntimeException exception) {
-            LOGGER.error("The replica cannot start", exception);
+            LOGGER.error(ProcessEnvironment.LAST_EVENT, "The replica cannot start", exception);
             // Threads that were already started would keep the process alive.
             Runtime.getRuntime().halt(1);
         }
@@ -80,6 +81,11 @@ public final class Node {
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
         LoadedReplica loaded = loadReplica(environment, replicaConfig);
         environment.getExpiryClock().setBlockClock(() -> getBlockTime(loaded.replica()));
+        environment.setKeyProofs(new KeyProofs(
+                files.getFederation().getId(),
+                () -> loaded.replica().getStatus().getKeySet(),
+                () -> loaded.replica().getHistory().getKeyHistory(config.getOrganizationId()),
+                files::readSigningKeys));
         loaded.replica().start();
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {

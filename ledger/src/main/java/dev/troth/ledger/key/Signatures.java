@@ -31,6 +31,8 @@ final class Signatures {
     /** A signed message starts with its context, so that no signature is valid for another kind of message. */
     static final ByteString HEADER_CONTEXT = ByteString.copyFromUtf8("troth.v1.BlockHeader\0");
 
+    static final ByteString KEY_PROOF_CONTEXT = ByteString.copyFromUtf8("troth.v1.KeyProof\0");
+
     static final ByteString RELAY_GRANT_CONTEXT = ByteString.copyFromUtf8("troth.v1.RelayGrant\0");
 
     static final ByteString DISK_INTACT_CONTEXT = ByteString.copyFromUtf8("troth.v1.DeclareDiskIntact\0");

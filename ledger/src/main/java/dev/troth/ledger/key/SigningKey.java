@@ -81,6 +81,15 @@ public final class SigningKey {
         return Signatures.isValid(publicKey, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes), signature);
     }
 
+    /** Signs the challenge of a {@code KeyProof}. */
+    public synchronized ByteString signChallenge(ByteString challenge) {
+        return Signatures.sign(signer, Signatures.KEY_PROOF_CONTEXT.concat(challenge));
+    }
+
+    public static boolean isValidChallengeSignature(ByteString publicKey, ByteString challenge, ByteString signature) {
+        return Signatures.isValid(publicKey, Signatures.KEY_PROOF_CONTEXT.concat(challenge), signature);
+    }
+
     private ByteString signDiskIntact(String reason) {
         return Signatures.sign(signer, Signatures.DISK_INTACT_CONTEXT.concat(ByteString.copyFromUtf8(reason)));
     }

@@ -11,10 +11,10 @@ import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.node.tls.ExpiryClock;
+import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,6 +27,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+import org.slf4j.MarkerFactory;
 
 /** The environment of a replica that runs as its own process. It holds an exclusive lock on the data directory. */
 public final class ProcessEnvironment implements Environment, AutoCloseable {
@@ -35,6 +37,9 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     /** The exit status after a {@link #halt} whose cause a restart removes: {@code EX_TEMPFAIL} of sysexits.h. */
     public static final int RESTART_EXIT_STATUS = 75;
+
+    /** Marks the event that precedes an exit without shutdown hooks. The appender writes it last, and waits a bounded time for that. */
+    public static final Marker LAST_EVENT = MarkerFactory.getMarker("LAST_EVENT");
 
     public static final String LOCK_FILE = "lock";
 
@@ -137,9 +142,15 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         return network.getExpiryClock();
     }
 
+    public void setKeyProofs(KeyProofs proofs) {
+        network.setKeyProofs(proofs);
+    }
+
     /** Runs no shutdown hook: a replica whose invariant is broken must not write or send anything more. */
     @Override
     public void halt(Throwable failure) {
+        // Reporting the cause takes time, during which the replica must not vote or sign.
+        network.stopSending();
         // A task that opens a file can notice the loss before monitorStorage does.
         Throwable cause = failure.getCause() instanceof NoSuchFileException && isDataDirectoryMissing()
                 ? createMissingDirectoryError()
@@ -147,8 +158,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         // The first cause is reported, and later callers block until the process ends.
         synchronized (ProcessEnvironment.class) {
             try {
-                discardLogsOfOtherThreads();
-                LOG.error("halting the replica: {}", cause.toString(), cause);
+                LOG.error(LAST_EVENT, "halting the replica: {}", cause.toString(), cause);
             } finally {
                 Runtime.getRuntime().halt(isRestartable(cause) ? RESTART_EXIT_STATUS : HALT_EXIT_STATUS);
             }
@@ -214,19 +224,6 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     private IOException createMissingDirectoryError() {
         return new IOException("data_directory=" + dataDirectory + " or its lock file was deleted or moved");
-    }
-
-    /** Keeps the cause of a halt on the log's last line. */
-    private static void discardLogsOfOtherThreads() {
-        Thread haltingThread = Thread.currentThread();
-        System.setErr(new PrintStream(System.err) {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                if (Thread.currentThread().equals(haltingThread)) {
-                    super.write(bytes, offset, length);
-                }
-            }
-        });
     }
 
     /** The JVM exits by itself when its heap is full, but throws when direct memory or threads run out. */

@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class TlsConnection implements Connection {
 
     private final ReplicaName remote;
     private final EventLoopExecutor eventLoop;
+    private final BooleanSupplier maySend;
     private final Queue<ByteString> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicLong receivedBytes = new AtomicLong();
@@ -44,7 +46,9 @@ final class TlsConnection implements Connection {
     private @Nullable Channel channel;
 
     /** {@code listener} is null for an inbound connection, which gets one in {@link #accept}. */
-    TlsConnection(ReplicaName remote, EventLoopExecutor eventLoop, @Nullable Listener listener) {
+    TlsConnection(
+            ReplicaName remote, EventLoopExecutor eventLoop, BooleanSupplier maySend, @Nullable Listener listener) {
+        this.maySend = maySend;
         this.remote = remote;
         this.eventLoop = eventLoop;
         this.listener = listener;
@@ -62,7 +66,7 @@ final class TlsConnection implements Connection {
 
     @Override
     public void send(ByteString frame) {
-        if (closed) {
+        if (closed || !maySend.getAsBoolean()) {
             return;
         }
         queuedBytes.addAndGet(LENGTH_BYTES + frame.size());

@@ -6,6 +6,8 @@ import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.tls.ExpiryClock;
 import dev.troth.node.tls.FederationTrustManager;
+import dev.troth.node.tls.HostAddresses;
+import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.ProvisionalTrust;
 import dev.troth.node.tls.SocketLimiter;
 import dev.troth.node.tls.TlsIdentity;
@@ -16,8 +18,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -30,6 +30,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -40,6 +41,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -96,10 +98,12 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final SslContext serverContext;
     private final SslContext clientContext;
+    private final SslContext keyProofContext;
     private final String ownOrganizationId;
     private final EventLoopGroup eventLoops;
     private final EventLoopExecutor groupLoop;
     private final EventLoopExecutor peerLoop;
+    private volatile boolean sending = true;
 
     TlsNetwork(TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler) {
         this(identity, listenAddress, failureHandler, InstantSource.system());
@@ -114,11 +118,11 @@ final class TlsNetwork implements Network, AutoCloseable {
         this.expiryClock = new ExpiryClock(localClock, certificate);
         this.provisionalTrust = new ProvisionalTrust(expiryClock, certificate);
         this.trustManager = new FederationTrustManager(provisionalTrust::selectValidationTime);
-        this.serverContext =
-                buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE));
-        // A peer is identified by its certificate's subject, which connect checks, and not by a host name.
-        this.clientContext = buildContext(
-                SslContextBuilder.forClient().keyManager(key, certificate).endpointIdentificationAlgorithm(null));
+        this.serverContext = buildContext(SslContextBuilder.forServer(key, certificate)
+                .clientAuth(ClientAuth.REQUIRE)
+                .applicationProtocolConfig(KeyProofExchange.PROTOCOL));
+        this.clientContext = buildClientContext(identity, ApplicationProtocolConfig.DISABLED);
+        this.keyProofContext = buildClientContext(identity, KeyProofExchange.PROTOCOL);
         this.eventLoops = new MultiThreadIoEventLoopGroup(
                 2, new DefaultThreadFactory("troth-network", true), EpollIoHandler.newFactory());
         this.groupLoop = new EventLoopExecutor(eventLoops.next(), failureHandler);
@@ -139,7 +143,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     @Override
     public void listen(Function<Connection, Connection.Listener> acceptor) {
         SocketLimiter limiter = SocketLimiter.createForPeers();
-        ChannelFuture binding = new ServerBootstrap()
+        ServerBootstrap bootstrap = new ServerBootstrap()
                 .handler(limiter)
                 .group(peerLoop.eventLoop())
                 .channel(EpollServerSocketChannel.class)
@@ -147,58 +151,43 @@ final class TlsNetwork implements Network, AutoCloseable {
                 .childHandler(createInitializer(serverContext, null, (channel, remote) -> {
                     limiter.markAuthenticated(channel);
                     acceptChannel(channel, remote, acceptor);
-                }))
-                .bind(resolveAddress(listenAddress))
-                .awaitUninterruptibly();
-        if (!binding.isSuccess()) {
+                }));
+        try {
+            for (InetSocketAddress address : HostAddresses.resolveLocal(HostPort.parse(listenAddress))) {
+                bootstrap.bind(address).syncUninterruptibly();
+            }
+        } catch (IOException e) {
             throw new UncheckedIOException(
-                    "cannot bind peer_listen_address=" + listenAddress + ": "
-                            + binding.cause().getMessage(),
-                    new IOException(binding.cause()));
+                    "cannot bind peer_listen_address=" + listenAddress + ": " + e.getMessage(), e);
         }
     }
 
     @Override
     public Connection connect(String organizationId, String replicaId, String address, Connection.Listener listener) {
-        var expected = new ReplicaName(organizationId, replicaId);
-        EventLoopExecutor executor = getExecutor(expected);
-        var connection = new TlsConnection(expected, executor, listener);
-        Bootstrap bootstrap = new Bootstrap()
-                .group(executor.eventLoop())
-                .channel(EpollSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ConnectTimeouts.MAX_TIMEOUT_MILLIS)
-                .handler(createInitializer(
-                        clientContext, new Target(expected, address), (channel, _) -> connection.open(channel)));
+        var target = new Target(new ReplicaName(organizationId, replicaId), address, /* isForKeyProof= */ false);
+        EventLoopExecutor executor = getExecutor(target.name());
+        var connection = new TlsConnection(target.name(), executor, () -> sending, listener);
+        var dialer = new Dialer(connection, executor, connectTimeouts);
+        Bootstrap bootstrap = createBootstrap(clientContext, target, (channel, _) -> dialer.onAuthenticated(channel));
         // A DNS lookup blocks, so it runs on neither the caller's thread nor an event loop.
         Thread.startVirtualThread(() -> {
             try {
-                ChannelFuture attempt = bootstrap.connect(resolveAddress(address));
-                long startNanos = System.nanoTime();
-                long timeoutMillis = connectTimeouts.getTimeoutMillis(address);
-                executor.schedule(Duration.ofMillis(timeoutMillis), () -> {
-                    if (!attempt.isSuccess()) {
-                        connectTimeouts.onTimeout(address, timeoutMillis);
-                        connection.close();
-                        attempt.addListener(ChannelFutureListener.CLOSE);
-                    }
-                });
-                attempt.addListener(_ -> {
-                    if (attempt.isSuccess()) {
-                        connectTimeouts.onConnected(
-                                address,
-                                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-                        attempt.channel().closeFuture().addListener(_ -> connection.close());
-                    } else {
-                        LOG.debug("cannot connect to {} at address={}", expected, address, attempt.cause());
-                        connection.close();
-                    }
-                });
-            } catch (RuntimeException e) {
-                LOG.warn("cannot connect to {}: {}", expected, e.getMessage());
+                List<InetSocketAddress> addresses = HostAddresses.resolveAll(HostPort.parse(address));
+                executor.execute(() -> dialer.start(bootstrap, addresses));
+            } catch (UnknownHostException | IllegalArgumentException e) {
+                LOG.warn(
+                        "cannot connect to {}: address={} is malformed, or its host does not resolve",
+                        target.name(),
+                        address);
                 connection.close();
             }
         });
         return connection;
+    }
+
+    /** Discards every later frame of every connection. It does not wait for an event loop. */
+    void stopSending() {
+        sending = false;
     }
 
     @Override
@@ -210,6 +199,10 @@ final class TlsNetwork implements Network, AutoCloseable {
     public void setGroupClock(Supplier<OptionalLong> clock, Predicate<Set<String>> isMajority) {
         expiryClock.setGroupClock(clock);
         provisionalTrust.setMajorityPredicate(isMajority);
+    }
+
+    void setKeyProofs(KeyProofs proofs) {
+        provisionalTrust.setKeyProofs(proofs);
     }
 
     ExpiryClock getExpiryClock() {
@@ -228,7 +221,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     private void acceptChannel(
             Channel channel, ReplicaName remote, Function<Connection, Connection.Listener> acceptor) {
         EventLoopExecutor executor = getExecutor(remote);
-        var connection = new TlsConnection(remote, executor, null);
+        var connection = new TlsConnection(remote, executor, () -> sending, null);
         if (executor.equals(peerLoop)) {
             ReceiverTimeout.replaceUserTimeout(channel, USER_TIMEOUT_MILLIS);
         }
@@ -266,13 +259,21 @@ final class TlsNetwork implements Network, AutoCloseable {
         }
     }
 
-    private static InetSocketAddress resolveAddress(String address) {
-        HostPort parsed = HostPort.parse(address);
-        var resolved = new InetSocketAddress(parsed.host(), parsed.port());
-        if (resolved.isUnresolved()) {
-            throw new IllegalArgumentException("cannot resolve the host of address=" + address);
-        }
-        return resolved;
+    private SslContext buildClientContext(TlsIdentity identity, ApplicationProtocolConfig protocol) {
+        // A peer is identified by its certificate's subject, which connect checks, and not by a host name.
+        return buildContext(SslContextBuilder.forClient()
+                .keyManager(identity.parsePrivateKey(), identity.parseCertificate())
+                .endpointIdentificationAlgorithm(null)
+                .applicationProtocolConfig(protocol));
+    }
+
+    private Bootstrap createBootstrap(
+            SslContext context, Target target, BiConsumer<Channel, ReplicaName> onAuthenticated) {
+        return new Bootstrap()
+                .group(getExecutor(target.name()).eventLoop())
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ConnectTimeouts.MAX_TIMEOUT_MILLIS)
+                .handler(createInitializer(context, target, onAuthenticated));
     }
 
     private ChannelInitializer<Channel> createInitializer(
@@ -289,7 +290,7 @@ final class TlsNetwork implements Network, AutoCloseable {
     }
 
     /** The replica that an outbound connection must reach. */
-    private record Target(ReplicaName name, String address) {}
+    private record Target(ReplicaName name, String address, boolean isForKeyProof) {}
 
     /** Accumulates inbound bytes. Like every decoder, it passes them on when it is removed. */
     private static final class ByteHolder extends ByteToMessageDecoder {
@@ -315,17 +316,34 @@ final class TlsNetwork implements Network, AutoCloseable {
                 var session = context.pipeline().get(SslHandler.class).engine().getSession();
                 var certificate = (X509Certificate) session.getPeerCertificates()[0];
                 ReplicaName name = ReplicaName.fromCertificate(certificate);
-                if (target != null) {
-                    if (!name.equals(target.name())) {
-                        LOG.warn("address={} authenticated as {}, expected {}", target.address(), name, target.name());
-                        context.channel().close();
-                        return;
+                Channel channel = context.channel();
+                if (target != null && !name.equals(target.name())) {
+                    LOG.warn("address={} authenticated as {}, expected {}", target.address(), name, target.name());
+                    channel.close();
+                } else if (KeyProofExchange.isSelected(channel) || (target != null && target.isForKeyProof())) {
+                    exchangeKeyProof(channel, name, certificate);
+                } else {
+                    if (target != null && provisionalTrust.needsProof(certificate)) {
+                        var proofTarget = new Target(name, target.address(), /* isForKeyProof= */ true);
+                        createBootstrap(keyProofContext, proofTarget, (_, _) -> {})
+                                .connect(channel.remoteAddress());
                     }
-                    provisionalTrust.recordServer(name, certificate);
+                    if (enforceExpiry(context, certificate, false)) {
+                        onAuthenticated.accept(channel, name);
+                    }
                 }
-                if (enforceExpiry(context, certificate, false)) {
-                    onAuthenticated.accept(context.channel(), name);
-                }
+            }
+        }
+
+        private void exchangeKeyProof(Channel channel, ReplicaName name, X509Certificate certificate) {
+            // Release 0.3.0 does not select the protocol.
+            if (!KeyProofExchange.isSelected(channel) || !name.organizationId().equals(ownOrganizationId)) {
+                channel.close();
+            } else if (target == null) {
+                KeyProofExchange.serveProof(channel, nonce -> provisionalTrust.createProof(certificate, nonce));
+            } else {
+                KeyProofExchange.requestProof(
+                        channel, (nonce, proof) -> provisionalTrust.recordProof(name, certificate, nonce, proof));
             }
         }
 
@@ -357,7 +375,11 @@ final class TlsNetwork implements Network, AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            var remoteAddress = context.channel().remoteAddress();
+            // Without a client's ephemeral port, its repeated failures give identical warnings, which the log omits.
+            Object remoteAddress =
+                    target == null && context.channel().remoteAddress() instanceof InetSocketAddress client
+                            ? client.getHostString()
+                            : context.channel().remoteAddress();
             switch (cause) {
                 case Error error -> failureHandler.accept(error);
                 case IOException reset -> LOG.debug("lost the connection to address={}", remoteAddress, reset);

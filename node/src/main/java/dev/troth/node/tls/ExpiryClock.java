@@ -7,9 +7,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * The time by which a replica judges the expiry of TLS certificates: the earlier of its own clock and its group's. A replica
- * whose clock is far ahead must connect before it can learn the group's time. So until then, if even its own certificate seems
- * expired, it uses that certificate's start of validity. Thread-safe.
+ * The time by which a replica judges the expiry of TLS certificates: the earlier of its own clock and its group's. Thread-safe.
  */
 public final class ExpiryClock implements InstantSource {
     private final InstantSource localClock;
@@ -34,12 +32,13 @@ public final class ExpiryClock implements InstantSource {
 
     @Override
     public Instant instant() {
-        return isProvisional() ? ownCertificate.getNotBefore().toInstant() : readEarliestClock();
+        return Instant.ofEpochMilli(
+                Math.min(localClock.millis(), groupClock.get().orElse(Long.MAX_VALUE)));
     }
 
     /** Returns whether every known clock is past the expiry of this replica's certificate. */
     public boolean isOwnCertificateExpired() {
-        return readEarliestClock().isAfter(ownCertificate.getNotAfter().toInstant());
+        return instant().isAfter(ownCertificate.getNotAfter().toInstant());
     }
 
     /** Returns whether only the local clock is known, and is past that expiry. */
@@ -57,10 +56,5 @@ public final class ExpiryClock implements InstantSource {
 
     boolean hasGroupTime() {
         return groupClock.get().isPresent();
-    }
-
-    private Instant readEarliestClock() {
-        return Instant.ofEpochMilli(
-                Math.min(localClock.millis(), groupClock.get().orElse(Long.MAX_VALUE)));
     }
 }

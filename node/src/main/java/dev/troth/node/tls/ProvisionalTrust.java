@@ -1,27 +1,36 @@
 package dev.troth.node.tls;
 
 import dev.troth.ledger.key.ReplicaName;
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a replica that does not know its group's time reach members whose certificates are expired by its own clock, which
- * may be wrong. It doubts that clock only if a majority of the members, each at its own address, has proven the key of such
- * a certificate. One leaked key that has expired therefore gains nothing. Thread-safe.
+ * may be wrong. It doubts that clock only if a majority of the members, each at its own address, has presented such
+ * a certificate and proven its signing key. Leaked TLS keys that have expired therefore gain nothing. Thread-safe.
  */
 public final class ProvisionalTrust {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProvisionalTrust.class);
+
     private final ExpiryClock clock;
     private final X509Certificate ownCertificate;
-    /** The seemingly expired certificates that this replica's outbound connections have met, by replica ID. */
+    /** The seemingly expired certificates whose servers have proven a member's signing key, by replica ID. */
     private final Map<String, X509Certificate> serverCertificates = new ConcurrentHashMap<>();
 
     private volatile Predicate<Set<String>> isMajority = _ -> false;
+    private volatile @Nullable KeyProofs keyProofs;
 
     public ProvisionalTrust(ExpiryClock clock, X509Certificate ownCertificate) {
         this.clock = clock;
@@ -33,12 +42,14 @@ public final class ProvisionalTrust {
         isMajority = predicate;
     }
 
+    /** Call it before the first connection. */
+    public void setKeyProofs(KeyProofs proofs) {
+        keyProofs = proofs;
+    }
+
     /** Returns the time at which a handshake validates {@code certificate}. {@link #checkExpiry} must follow the handshake. */
     public Instant selectValidationTime(X509Certificate certificate) throws CertificateException {
-        boolean isDeferred = !clock.hasGroupTime()
-                && isExpired(certificate)
-                && ReplicaName.readOrganizationId(certificate).equals(ReplicaName.readOrganizationId(ownCertificate));
-        return isDeferred ? ownCertificate.getNotBefore().toInstant() : clock.instant();
+        return isExpiryInDoubt(certificate) ? ownCertificate.getNotBefore().toInstant() : clock.instant();
     }
 
     public boolean isExpired(X509Certificate certificate) {
@@ -49,10 +60,24 @@ public final class ProvisionalTrust {
         return clock.isExpiredLocally(certificate);
     }
 
-    /** Call it when the server at the address of {@code name} has authenticated as that replica. */
-    public void recordServer(ReplicaName name, X509Certificate certificate) {
-        if (!clock.hasGroupTime() && isExpired(certificate) && !isExpiryCertified(certificate)) {
-            serverCertificates.put(name.replicaId(), certificate);
+    /** Returns whether to ask the server that has authenticated with {@code certificate} at a member's address for a proof. */
+    public boolean needsProof(X509Certificate certificate) throws CertificateException {
+        return isExpiryInDoubt(certificate)
+                && !isExpiryCertified(certificate)
+                && !serverCertificates.containsValue(certificate);
+    }
+
+    public ByteString createProof(X509Certificate client, ByteString nonce) {
+        return Objects.requireNonNull(keyProofs).createProof(KeyProofs.createChallenge(nonce, client, ownCertificate));
+    }
+
+    public void recordProof(ReplicaName name, X509Certificate server, ByteString nonce, ByteString proof) {
+        try {
+            Objects.requireNonNull(keyProofs)
+                    .verifyProof(name, KeyProofs.createChallenge(nonce, ownCertificate, server), proof);
+            serverCertificates.put(name.replicaId(), server);
+        } catch (VerificationException exception) {
+            LOGGER.warn("Refused the server with the expired certificate of {}: {}", name, exception.getMessage());
         }
     }
 
@@ -79,6 +104,12 @@ public final class ProvisionalTrust {
                     + " expired at " + certificate.getNotAfter().toInstant() + " (the last certified block's time is "
                     + clock.getBlockTime() + ")");
         }
+    }
+
+    private boolean isExpiryInDoubt(X509Certificate certificate) throws CertificateException {
+        return !clock.hasGroupTime()
+                && isExpired(certificate)
+                && ReplicaName.readOrganizationId(certificate).equals(ReplicaName.readOrganizationId(ownCertificate));
     }
 
     private boolean isExpiryCertified(X509Certificate certificate) {

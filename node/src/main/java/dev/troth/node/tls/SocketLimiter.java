@@ -36,6 +36,7 @@ public final class SocketLimiter extends ChannelInboundHandlerAdapter {
     // Guarded by this.
     private final SequencedSet<Channel> anonymous = new LinkedHashSet<>();
     private final Set<Channel> authenticated = new HashSet<>();
+    private final Set<Channel> servers = new HashSet<>();
     private final Set<Channel> closing = new HashSet<>();
 
     SocketLimiter(LongSupplier maxCount, LongSupplier maxAnonymousCount) {
@@ -78,7 +79,7 @@ public final class SocketLimiter extends ChannelInboundHandlerAdapter {
         Channel evicted = addSocket(context.channel(), socket);
         // This registers the socket with its event loop, which the calls below need.
         context.fireChannelRead(socket);
-        socket.closeFuture().addListener(_ -> removeSocket(context.channel(), socket));
+        socket.closeFuture().addListener(_ -> removeSocket(socket));
         if (evicted != null) {
             evicted.eventLoop().execute(() -> closeSocket(evicted));
         }
@@ -86,6 +87,7 @@ public final class SocketLimiter extends ChannelInboundHandlerAdapter {
 
     /** Returns the socket to close, or null. */
     private synchronized @Nullable Channel addSocket(Channel server, Channel socket) {
+        servers.add(server);
         anonymous.add(socket);
         if (anonymous.size() <= maxAnonymousCount.getAsLong()
                 && anonymous.size() + authenticated.size() <= maxCount.getAsLong()) {
@@ -93,16 +95,21 @@ public final class SocketLimiter extends ChannelInboundHandlerAdapter {
         }
         Channel evicted = anonymous.removeFirst();
         closing.add(evicted);
-        server.config().setAutoRead(closing.size() < MAX_CLOSING_COUNT);
+        updateAccepting();
         return evicted;
     }
 
-    private synchronized void removeSocket(Channel server, Channel socket) {
+    private synchronized void removeSocket(Channel socket) {
         anonymous.remove(socket);
         authenticated.remove(socket);
         if (closing.remove(socket)) {
-            server.config().setAutoRead(closing.size() < MAX_CLOSING_COUNT);
+            updateAccepting();
         }
+    }
+
+    /** A port has one server channel for each of its IP addresses. */
+    private void updateAccepting() {
+        servers.forEach(server -> server.config().setAutoRead(closing.size() < MAX_CLOSING_COUNT));
     }
 
     /** It is read for each socket, because {@code prlimit} can change it. */

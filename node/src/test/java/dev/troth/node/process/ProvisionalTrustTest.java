@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.tls.CertificateAuthority;
+import dev.troth.node.tls.GroupKeys;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
@@ -21,9 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica of a group of three starts with a clock that is past the others' expiry, but not its own. */
 @Timeout(60)
@@ -34,8 +36,9 @@ class ProvisionalTrustTest {
     private final CertificateAuthority south = CertificateAuthority.create("south");
     private final List<TlsNetwork> networks = new ArrayList<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final GroupKeys keys = new GroupKeys(0);
     private volatile OptionalLong groupMillis = OptionalLong.empty();
-    private Instant localTime;
+    private volatile Instant localTime;
     private Endpoint first;
     private Endpoint second;
     private Endpoint formerKeyHolder;
@@ -50,6 +53,7 @@ class ProvisionalTrustTest {
         first = startEndpoint("north", "replica-1", north.issue("replica-1", HOSTS), clock);
         second = startEndpoint("north", "replica-2", north.issue("replica-2", HOSTS), clock);
         formerKeyHolder = startEndpoint("north", "replica-2", north.issue("replica-2", HOSTS), clock);
+        formerKeyHolder.network().setKeyProofs(new GroupKeys(1).createProofs("replica-2"));
         peer = startEndpoint("south", "replica-2", south.issue("replica-2", HOSTS), clock);
         TlsIdentity identity = north.issue("replica-3", HOSTS);
         localTime = readExpiry(identity).plusMillis(1);
@@ -58,7 +62,7 @@ class ProvisionalTrustTest {
             Thread.sleep(100);
             identity = north.issue("replica-3", HOSTS);
         }
-        ahead = startEndpoint("north", "replica-3", identity, InstantSource.fixed(localTime));
+        ahead = startEndpoint("north", "replica-3", identity, () -> localTime);
         ahead.network().setGroupClock(() -> groupMillis, replicaIds -> replicaIds.size() >= 2);
     }
 
@@ -68,34 +72,40 @@ class ProvisionalTrustTest {
         assertThat(failures).isEmpty();
     }
 
-    @Test
-    void connectsOnceAMajorityHasAuthenticatedAtItsAddresses() {
-        assertThat(canConnect(ahead, first)).isFalse();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void connectsOnceAMajorityHasProvenItsSigningKeys(boolean isPastOwnExpiry) throws Exception {
+        advanceClock(isPastOwnExpiry);
 
-        assertThat(canConnect(ahead, second)).isTrue();
+        assertRefusedRepeatedly(first);
+        waitUntilConnected(second);
 
-        assertThat(canConnect(ahead, first)).isTrue();
+        waitUntilConnected(first);
         assertThat(canConnect(first, ahead)).isTrue();
         assertThat(canConnect(second, ahead)).isTrue();
         assertThat(canConnect(formerKeyHolder, ahead)).isFalse();
         assertThat(canConnect(peer, ahead)).isFalse();
     }
 
-    /** Expected failure: if the starting replica's clock is correct, both keys have expired since its last block. */
-    @Test
-    @Tag("known-issue")
-    void trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses() {
-        assertThat(canConnect(ahead, first)).isFalse();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheHolderOfAMajoritysExpiredTlsKeysAtItsAddresses(boolean isPastOwnExpiry) throws Exception {
+        advanceClock(isPastOwnExpiry);
 
-        assertThat(canConnect(ahead, formerKeyHolder)).isTrue();
+        assertRefusedRepeatedly(first);
+        assertRefusedRepeatedly(formerKeyHolder);
+
+        assertThat(canConnect(ahead, first)).isFalse();
+        assertThat(canConnect(formerKeyHolder, ahead)).isFalse();
     }
 
     @Test
-    void refusesAMajoritysKeysThatExpiredBeforeTheLastBlock() {
+    void refusesAMajoritysKeysThatExpiredBeforeTheLastBlock() throws InterruptedException {
         setBlockTime(ahead, localTime);
 
         assertThat(canConnect(ahead, first)).isFalse();
         assertThat(canConnect(ahead, formerKeyHolder)).isFalse();
+        assertRefusedRepeatedly(second);
         assertThat(canConnect(ahead, first)).isFalse();
         assertThat(canConnect(formerKeyHolder, ahead)).isFalse();
     }
@@ -133,8 +143,9 @@ class ProvisionalTrustTest {
     }
 
     @Test
-    void closesTheConnectionsIfTheGroupsTimeConfirmsTheExpiry() {
+    void closesTheConnectionsIfTheGroupsTimeConfirmsTheExpiry() throws InterruptedException {
         assertThat(canConnect(ahead, first)).isFalse();
+        waitUntilConnected(second);
         Attempt outbound = startAttempt(ahead, second);
         assertThat(outbound.greeted.join()).isTrue();
         Attempt inbound = startAttempt(first, ahead);
@@ -154,6 +165,7 @@ class ProvisionalTrustTest {
         }
         var network = new TlsNetwork(identity, address, failures::add, clock);
         networks.add(network);
+        network.setKeyProofs(keys.createProofs(replicaId));
         network.setFederation(Federation.newBuilder()
                 .addOrganizations(Organization.newBuilder().setId("north").setCaCertificate(north.getCertificatePem()))
                 .addOrganizations(Organization.newBuilder().setId("south").setCaCertificate(south.getCertificatePem()))
@@ -163,6 +175,24 @@ class ProvisionalTrustTest {
             return new Attempt();
         });
         return new Endpoint(network, organizationId, replicaId, address);
+    }
+
+    private void advanceClock(boolean isPastOwnExpiry) {
+        localTime = localTime.plus(Duration.ofDays(isPastOwnExpiry ? 1 : 0));
+    }
+
+    /** The first connection only starts the exchange of a proof. */
+    private void assertRefusedRepeatedly(Endpoint server) throws InterruptedException {
+        for (int index = 0; index < 10; index++) {
+            assertThat(canConnect(ahead, server)).isFalse();
+            Thread.sleep(20);
+        }
+    }
+
+    private void waitUntilConnected(Endpoint server) throws InterruptedException {
+        while (!canConnect(ahead, server)) {
+            Thread.sleep(20);
+        }
     }
 
     private static void setBlockTime(Endpoint endpoint, Instant blockTime) {

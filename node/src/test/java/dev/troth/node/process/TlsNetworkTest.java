@@ -81,6 +81,19 @@ class TlsNetworkTest {
     }
 
     @Test
+    void sendsNothingOnceItsReplicaHalts() throws InterruptedException {
+        TlsNetwork client = createNetwork(NORTH);
+        Connection connection = client.connect("north", "replica-1", address, clientEvents);
+        assertThat(clientEvents.takeEvents(2)).containsExactly("opened", "greeting");
+
+        client.stopSending();
+        connection.send(ByteString.copyFromUtf8("vote"));
+        connection.close();
+
+        assertThat(serverEvents.takeEvents(2)).containsExactly("north/replica-1", "closed");
+    }
+
+    @Test
     void refusesServerThatIsAnotherReplica() throws InterruptedException {
         createNetwork(SOUTH).connect("north", "replica-2", address, clientEvents);
         assertThat(clientEvents.takeEvents(1)).containsExactly("closed");

@@ -29,14 +29,14 @@ class CertificateValidityTest {
     }
 
     @Test
-    void clockPastEveryExpiryConnectsAndThenJudgesByTheGroupsTime() throws CertificateException {
+    void clockPastEveryExpiryJudgesByTheGroupsTime() throws CertificateException {
         Instant expired = certificate.getNotAfter().toInstant().plusSeconds(1);
         var clock = new ExpiryClock(InstantSource.fixed(expired), certificate);
         var trustManager = new FederationTrustManager(clock);
         trustManager.setFederation(federation);
         X509Certificate[] chain = {certificate};
 
-        trustManager.checkClientTrusted(chain, "EC");
+        assertThatThrownBy(() -> trustManager.checkClientTrusted(chain, "EC")).isInstanceOf(CertificateException.class);
         assertThat(clock.isOwnCertificateExpired()).isTrue();
 
         clock.setGroupClock(() -> OptionalLong.of(expired.minusSeconds(60).toEpochMilli()));

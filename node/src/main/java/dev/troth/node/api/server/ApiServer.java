@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replica.StageTimer;
+import dev.troth.node.tls.HostAddresses;
 import dev.troth.node.tls.SocketLimiter;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.protocol.HostPort;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -28,9 +30,12 @@ import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.spi.context.storage.ContextLocal;
 import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves gRPC and HTTP/JSON on one TLS port. */
 public final class ApiServer implements AutoCloseable {
@@ -58,7 +63,13 @@ public final class ApiServer implements AutoCloseable {
             MeterBinder certificateMetrics,
             TlsIdentity identity,
             String listenAddress) {
-        HttpServerOptions options = createOptions(identity, HostPort.parse(listenAddress));
+        HttpServerOptions options = createOptions(identity);
+        List<InetSocketAddress> addresses;
+        try {
+            addresses = HostAddresses.resolveLocal(HostPort.parse(listenAddress));
+        } catch (IOException e) {
+            throw createListenError(listenAddress, e);
+        }
         int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
         SocketLimiter limiter = SocketLimiter.createForClients();
         VertxOptions vertxOptions = new VertxOptions()
@@ -76,11 +87,13 @@ public final class ApiServer implements AutoCloseable {
         PrometheusMetrics metrics = new PrometheusMetrics();
         metrics.addMeters(certificateMetrics);
         stageTimer.setListener(metrics.createStageRecorder());
-        Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
-                .connectionHandler(connection -> configureConnection(connection, service.getMemory(), limiter))
-                .invalidRequestHandler(HttpRoutes::rejectInvalidRequest)
-                .requestHandler(createHandler(vertx, service, metrics))
-                .listen();
+        Supplier<Deployable> listener = () -> _ -> Future.all(addresses.stream()
+                .map(address -> vertx.createHttpServer(options)
+                        .connectionHandler(connection -> configureConnection(connection, service.getMemory(), limiter))
+                        .invalidRequestHandler(HttpRoutes::rejectInvalidRequest)
+                        .requestHandler(createHandler(vertx, service, metrics))
+                        .listen(address.getPort(), address.getAddress().getHostAddress()))
+                .toList());
         try {
             vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
                     .toCompletionStage()
@@ -88,8 +101,7 @@ public final class ApiServer implements AutoCloseable {
                     .join();
         } catch (CompletionException e) {
             vertx.close().await();
-            throw new IllegalStateException(
-                    "cannot serve api_listen_address=" + listenAddress + ": " + e.getCause(), e);
+            throw createListenError(listenAddress, e.getCause());
         }
         return new ApiServer(vertx);
     }
@@ -128,10 +140,12 @@ public final class ApiServer implements AutoCloseable {
         };
     }
 
-    private static HttpServerOptions createOptions(TlsIdentity identity, HostPort address) {
+    private static IllegalStateException createListenError(String listenAddress, @Nullable Throwable cause) {
+        return new IllegalStateException("cannot serve api_listen_address=" + listenAddress + ": " + cause, cause);
+    }
+
+    private static HttpServerOptions createOptions(TlsIdentity identity) {
         return new HttpServerOptions()
-                .setHost(address.host())
-                .setPort(address.port())
                 .setSsl(true)
                 .setUseAlpn(true)
                 // Vert.x also applies this list without ALPN. HAProxy's checks and nginx's proxy default to HTTP/1.0.
