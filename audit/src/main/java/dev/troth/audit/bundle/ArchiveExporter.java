@@ -72,7 +72,7 @@ public final class ArchiveExporter {
         if (header.hasNextKeySet()) {
             keyHistories
                     .computeIfAbsent(header.getOrganizationId(), _ -> new ArrayList<>())
-                    .add(certificate);
+                    .add(Certificates.copyWithoutLink(certificate));
         }
     }
 }

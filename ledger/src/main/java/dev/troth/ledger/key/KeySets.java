@@ -24,7 +24,7 @@ public final class KeySets {
     private KeySets() {}
 
     public static int getQuorum(KeySet keySet) {
-        return keySet.getMembersCount() / 2 + 1;
+        return new Majority(keySet.getMembersCount()).getSize();
     }
 
     /** Returns the keys of epoch 0, or null if {@code federation} does not list the organization. */
@@ -72,6 +72,18 @@ public final class KeySets {
         epochEnds.forEach(
                 epochEnd -> keySets.add(Certificates.getTrustedHeader(epochEnd).getNextKeySet()));
         return keySets;
+    }
+
+    /** Returns the keys after {@code epochEnds}, which start at epoch 0. It verifies those from the epoch of {@code known} on. */
+    public static KeySet followEpochEnds(
+            String federationId, String organizationId, KeySet known, List<Certificate> epochEnds)
+            throws VerificationException {
+        KeySet keySet = known;
+        while (keySet.getEpoch() < epochEnds.size()) {
+            keySet = getSuccessor(
+                    Certificates.verify(federationId, organizationId, keySet, epochEnds.get((int) keySet.getEpoch())));
+        }
+        return keySet;
     }
 
     /** Returns the validated keys of the epoch that follows {@code header}, the last header of its epoch. */

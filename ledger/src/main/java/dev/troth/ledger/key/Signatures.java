@@ -35,8 +35,6 @@ final class Signatures {
 
     static final ByteString RELAY_GRANT_CONTEXT = ByteString.copyFromUtf8("troth.v1.RelayGrant\0");
 
-    static final ByteString DISK_INTACT_CONTEXT = ByteString.copyFromUtf8("troth.v1.DeclareDiskIntact\0");
-
     static final ByteString TIMED_DECLARATION_CONTEXT = ByteString.copyFromUtf8("troth.v1.TimedDeclaration\0");
 
     static final ByteString EPOCH_ATTESTATION_CONTEXT = ByteString.copyFromUtf8("troth.v1.EpochAttestation\0");

@@ -90,17 +90,8 @@ public final class SigningKey {
         return Signatures.isValid(publicKey, Signatures.KEY_PROOF_CONTEXT.concat(challenge), signature);
     }
 
-    private ByteString signDiskIntact(String reason) {
-        return Signatures.sign(signer, Signatures.DISK_INTACT_CONTEXT.concat(ByteString.copyFromUtf8(reason)));
-    }
-
-    /**
-     * Sets the signatures of {@code request}. Releases 0.1.0 and 0.2.0 know only the untimed one, and would apply a {@code bootstrap}
-     * request that has it as a disk declaration.
-     */
     public synchronized DeclareDiskIntactRequest signDeclaration(DeclareDiskIntactRequest request) {
         return request.toBuilder()
-                .setSignature(request.getBootstrap() ? ByteString.EMPTY : signDiskIntact(request.getReason()))
                 .setTimedSignature(Signatures.sign(signer, encodeTimedDeclaration(request)))
                 .build();
     }

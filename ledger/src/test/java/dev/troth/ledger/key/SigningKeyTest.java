@@ -8,10 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SigningKeyTest {
-    /** Releases 0.1.0 and 0.2.0 ignore {@code bootstrap}, and apply any request with a valid {@code signature} as a disk declaration. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void setsTheUntimedSignatureOnlyForADiskDeclaration(boolean bootstrap) {
+    void signsTheKindOfADeclaration(boolean bootstrap) {
         SigningKey key = SigningKey.generate(new Random(1));
 
         DeclareDiskIntactRequest request = key.signDeclaration(DeclareDiskIntactRequest.newBuilder()
@@ -21,10 +20,9 @@ class SigningKeyTest {
 
         assertThat(SigningKey.isValidTimedDeclaration(key.getPublicKey(), request))
                 .isTrue();
-        assertThat(Signatures.isValid(
+        assertThat(SigningKey.isValidTimedDeclaration(
                         key.getPublicKey(),
-                        Signatures.DISK_INTACT_CONTEXT.concat(request.getReasonBytes()),
-                        request.getSignature()))
-                .isEqualTo(!bootstrap);
+                        request.toBuilder().setBootstrap(!bootstrap).build()))
+                .isFalse();
     }
 }

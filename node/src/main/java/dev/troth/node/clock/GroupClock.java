@@ -3,6 +3,7 @@ package dev.troth.node.clock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.key.KeySets;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
@@ -371,7 +372,7 @@ public final class GroupClock {
             }
         }
         return candidates.stream().allMatch(agrees::test)
-                || (candidates.stream().anyMatch(agrees::test) && supporterCount >= getMajority());
+                || (candidates.stream().anyMatch(agrees::test) && supporterCount >= KeySets.getQuorum(keySet));
     }
 
     /**
@@ -419,7 +420,7 @@ public final class GroupClock {
             }
         }
         clocks.sort(null);
-        int majority = getMajority();
+        int majority = KeySets.getQuorum(keySet);
         return clocks.size() < majority ? List.of() : clocks.subList(clocks.size() - majority, majority);
     }
 
@@ -427,11 +428,7 @@ public final class GroupClock {
         return GroupMesh.getMemberIds(keySet).stream()
                         .filter(replicaIds::contains)
                         .count()
-                >= getMajority();
-    }
-
-    private int getMajority() {
-        return keySet.getMembersCount() / 2 + 1;
+                >= KeySets.getQuorum(keySet);
     }
 
     private static boolean isAgreeing(long firstMillis, long secondMillis) {

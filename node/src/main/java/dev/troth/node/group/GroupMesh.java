@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.GroupReport;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.LinkHeartbeat;
 import dev.troth.proto.Member;
@@ -22,6 +24,8 @@ import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects the replicas of one organization. Each replica sends on the connections that it opens, and a frame is one
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupMesh implements GroupLinks {
     static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupMesh.class);
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
     private static final int HEARTBEAT_CODE = 0;
     private static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -289,6 +294,9 @@ public final class GroupMesh implements GroupLinks {
     private final class InboundListener implements Connection.Listener {
         private final InboundProgress progress;
 
+        /** Null before the first report. */
+        private @Nullable String release;
+
         InboundListener(InboundProgress progress) {
             this.progress = progress;
         }
@@ -301,7 +309,18 @@ public final class GroupMesh implements GroupLinks {
             int code = frame.byteAt(0);
             progress.recordFrame(code == HEARTBEAT_CODE);
             Receiver receiver = receivers.get(code);
-            if (receiver != null) {
+            if (release == null && code == GroupChannel.PEER_STATUS.getCode()) {
+                GroupReport report =
+                        GroupMessages.parse(GroupReport.parser(), connection.getRemoteReplicaId(), frame.substring(1));
+                release = report == null ? null : report.getRelease();
+            }
+            if (release != null && !Release.isSupported(release)) {
+                // The answer keeps this connection open. On a new one the release would be unknown again.
+                if (code == HEARTBEAT_CODE && connection.getQueuedBytes() == 0) {
+                    LOGGER.warn("Ignoring replica={}: {}", connection.getRemoteReplicaId(), Release.UNSUPPORTED_REASON);
+                    connection.send(createHeartbeat());
+                }
+            } else if (receiver != null) {
                 if (code == GroupChannel.KEY_HISTORY.getCode()
                         || !getRoster().isRevoked(connection.getRemoteReplicaId())) {
                     receiver.receive(connection.getRemoteReplicaId(), frame.substring(1));

@@ -26,6 +26,8 @@ final class EvidenceStore {
     private final Executor diskExecutor;
     private final Map<String, List<ConflictEvidence>> conflictsByPeer = new HashMap<>();
 
+    record StoredConflict(String peerId, ConflictEvidence conflict) {}
+
     EvidenceStore(Disk disk, Executor diskExecutor) {
         this.disk = disk;
         this.diskExecutor = diskExecutor;
@@ -47,14 +49,17 @@ final class EvidenceStore {
         }
     }
 
+    /** Returns the latest, so that a peer cannot hide the cause of a suspension behind other conflicts. */
     synchronized List<ConflictEvidence> getConflicts(String peerId) {
-        return conflictsByPeer.getOrDefault(peerId, List.of()).stream()
-                .limit(MAX_CONFLICTS_PER_PEER)
-                .toList();
+        List<ConflictEvidence> conflicts = conflictsByPeer.getOrDefault(peerId, List.of());
+        return List.copyOf(conflicts.subList(Math.max(0, conflicts.size() - MAX_CONFLICTS_PER_PEER), conflicts.size()));
     }
 
-    synchronized List<ConflictEvidence> listConflicts() {
-        return conflictsByPeer.values().stream().flatMap(List::stream).toList();
+    synchronized List<StoredConflict> listConflicts() {
+        return conflictsByPeer.entrySet().stream()
+                .flatMap(entry ->
+                        entry.getValue().stream().map(conflict -> new StoredConflict(entry.getKey(), conflict)))
+                .toList();
     }
 
     private synchronized boolean addInMemory(String peerId, ConflictEvidence conflict) {

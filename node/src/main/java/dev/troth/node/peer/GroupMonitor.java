@@ -25,9 +25,6 @@ final class GroupMonitor {
     /** At least 5 s, because a narrow link delivers reports in bursts. */
     private static final int MAX_REPORT_AGE_TICKS = 50;
 
-    /** The only release whose reports do not name it. */
-    private static final String FIRST_RELEASE = "0.1.0";
-
     private record Report(long tick, long certifiedHeight, String release) {}
 
     private final PeerContext context;
@@ -49,8 +46,7 @@ final class GroupMonitor {
     }
 
     void onReport(String replicaId, GroupReport report) {
-        String release = report.getRelease().isEmpty() ? FIRST_RELEASE : report.getRelease();
-        lastReports.put(replicaId, new Report(tickCount, report.getCertifiedHeight(), release));
+        lastReports.put(replicaId, new Report(tickCount, report.getCertifiedHeight(), report.getRelease()));
         groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
     }
 

@@ -90,14 +90,7 @@ final class PeerStatusTable {
     }
 
     private static Reachability getReachability(@Nullable PeerStatus observed) {
-        if (observed == null) {
-            return Reachability.REACHABILITY_UNKNOWN;
-        }
-        if (observed.getReachability() != Reachability.REACHABILITY_UNSPECIFIED) {
-            return observed.getReachability();
-        }
-        // The leader runs release 0.1.0.
-        return observed.getReachable() ? Reachability.REACHABILITY_REACHABLE : Reachability.REACHABILITY_UNREACHABLE;
+        return observed == null ? Reachability.REACHABILITY_UNKNOWN : observed.getReachability();
     }
 
     private @Nullable PeerStatus findStatus(String organizationId) {

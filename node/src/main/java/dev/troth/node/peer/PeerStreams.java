@@ -54,6 +54,7 @@ public final class PeerStreams implements Projection {
     private final SerialExecutor receiveExecutor;
     private final StreamIndex index;
     private final EvidenceStore evidence;
+    private final StreamSuspensions suspensions;
     private final RollbackDetector rollbackDetector;
     private final RelayGrants grants;
     private final GroupMonitor group;
@@ -94,12 +95,9 @@ public final class PeerStreams implements Projection {
         group = new GroupMonitor(context);
         tunnels = new Tunnels(context, links);
         statuses = new PeerStatusTable(context, evidence);
-        rollbackDetector = new RollbackDetector(
-                context,
-                history,
-                evidence,
-                new RotationConfirmations(context, history, evidenceDisk, diskExecutor),
-                diskExecutor);
+        var confirmations = new RotationConfirmations(context, history, evidenceDisk, diskExecutor);
+        suspensions = new StreamSuspensions(context, confirmations);
+        rollbackDetector = new RollbackDetector(context, history, evidence, confirmations, suspensions, diskExecutor);
         server = new StreamServer(
                 context,
                 sendExecutor,
@@ -149,7 +147,7 @@ public final class PeerStreams implements Projection {
      */
     public void startReceiving(InboxState state, Consumer<Slice> onSliceQueued) {
         var next = new StreamReceiver(
-                context, receiveExecutor, tunnels, grants, evidence, this::publishStatuses, onSliceQueued);
+                context, receiveExecutor, tunnels, grants, evidence, suspensions, this::publishStatuses, onSliceQueued);
         receiveExecutor.execute(() -> next.start(state));
         replaceReceiver(next);
     }
@@ -270,7 +268,10 @@ public final class PeerStreams implements Projection {
         if (tickCount++ % (1_000 / intervalMillis) == 0) {
             report.addAllPeerEpochEnds(context.getDirectory().retainPendingEpochEnds(context.getInboxState()));
             report.setConfirmedRotations(rollbackDetector.getConfirmations().getRotations());
-            report.setImpliedRotations(rollbackDetector.getConfirmations().takeImpliedRotations());
+            suspensions
+                    .getConflictsByPeer()
+                    .forEach((peerId, conflict) -> report.putDisputedCertificates(peerId, conflict.getFirst()));
+            rollbackDetector.checkSuspensions();
         }
         broadcastReport(report);
         group.onTick();
@@ -322,9 +323,11 @@ public final class PeerStreams implements Projection {
         report.getConfirmedRotations()
                 .getFingerprintsMap()
                 .forEach(rollbackDetector.getConfirmations()::recordConfirmation);
-        report.getImpliedRotations()
-                .getFingerprintsMap()
-                .forEach(rollbackDetector.getConfirmations()::recordImpliedRotation);
+        // The sender may hold another history than this replica, so each certificate is checked again.
+        if (group.isCaughtUp()) {
+            report.getDisputedCertificatesMap()
+                    .forEach((peerId, certificate) -> rollbackDetector.submitCertificate(peerId, peerId, certificate));
+        }
         for (Certificate epochEnd : report.getPeerEpochEndsList()) {
             String peerId = Certificates.getTrustedHeader(epochEnd).getOrganizationId();
             context.getDirectory().addEpochEnds(context.getInboxState(), peerId, List.of(epochEnd));

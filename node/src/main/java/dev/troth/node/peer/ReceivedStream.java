@@ -166,10 +166,8 @@ final class ReceivedStream {
     /** Returns the status in the form of a {@code GroupReport}. */
     PeerStatus.Builder createStatus() {
         Reachability reachability = routes.getReachability();
-        PeerStatus.Builder status = PeerStatus.newBuilder()
-                .setOrganizationId(sender)
-                .setReachability(reachability)
-                .setReachable(reachability != Reachability.REACHABILITY_UNREACHABLE);
+        PeerStatus.Builder status =
+                PeerStatus.newBuilder().setOrganizationId(sender).setReachability(reachability);
         Subscription route = routes.getLastWorking();
         if (route != null && reachability == Reachability.REACHABILITY_REACHABLE) {
             status.setRelayId(route.relayed ? route.link.getOrganizationId() : "")

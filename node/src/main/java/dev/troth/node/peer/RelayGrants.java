@@ -2,7 +2,6 @@ package dev.troth.node.peer;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.history.BlockHistory;
@@ -86,13 +85,8 @@ final class RelayGrants {
         RelayAuthorization authorization = request.getRelay();
         KeySet keySet = context.getInboxState().getKeySet(request.getReceiver());
         try {
-            while (keySet.getEpoch() < authorization.getKeyHistoryCount()) {
-                keySet = KeySets.getSuccessor(Certificates.verify(
-                        context.getFederation().getId(),
-                        request.getReceiver(),
-                        keySet,
-                        authorization.getKeyHistory((int) keySet.getEpoch())));
-            }
+            keySet = KeySets.followEpochEnds(
+                    context.getFederation().getId(), request.getReceiver(), keySet, authorization.getKeyHistoryList());
         } catch (VerificationException exception) {
             return false;
         }

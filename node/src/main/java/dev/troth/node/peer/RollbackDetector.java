@@ -6,6 +6,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.node.history.BlockHistory;
+import dev.troth.node.peer.EvidenceStore.StoredConflict;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,17 +32,25 @@ import org.slf4j.LoggerFactory;
  * <p>A certificate above the local height proves nothing, because this replica may be lagging. But block time never
  * decreases along a log, so a higher block with an earlier time than the local head cannot descend from that head.
  *
- * <p>Retired keys may have leaked. A certificate that only they signed therefore halts nothing if it comes from a peer that
- * has confirmed the end of its epoch in this log, since a correct peer accepts only one history. For the same reason
- * the halt waits while a peer that sends no confirmations keeps up with this log's stream.
+ * <p>Retired keys may have leaked. A certificate that only they signed is therefore only listed if its peer has confirmed the
+ * end of its epoch in this log, since a correct peer accepts only one history. Otherwise it suspends that peer's stream, and
+ * only a second such peer causes a halt.
  */
 final class RollbackDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
     /** Ends the description of evidence that caused no halt. It is stored, so it must not change. */
     private static final String RETIRED_KEYS_SUFFIX = ", but only retired keys signed it";
 
-    /** Ends the description of evidence that caused a halt although its keys are retired. It is stored too. */
+    /** Ends the description of evidence that suspends a stream. It is stored too, as are the next two. */
+    private static final String SUSPENSION_SUFFIX =
+            "; its stream is suspended until it accepts the end of that key epoch";
+
+    /** Release 0.3.0 stored such evidence with this suffix, and halts for it. */
     private static final String UNCONFIRMED_ROTATION_SUFFIX = ", and it has not accepted the end of that key epoch";
+
+    /** Ends the description of evidence that caused a halt although its keys are retired. */
+    private static final String SEVERAL_PEERS_SUFFIX =
+            " hold certificates of retired keys that contradict this replica's log";
 
     /** Within this time, a peer that accepts a rotation has said so to one replica, and that one has told the others. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
@@ -49,13 +59,14 @@ final class RollbackDetector {
     private final BlockHistory history;
     private final EvidenceStore evidence;
     private final RotationConfirmations confirmations;
+    private final StreamSuspensions suspensions;
     private final Executor diskExecutor;
     /** When each peer first disputed an epoch whose end it had not confirmed. Confined to the disk executor. */
     private final Map<DisputedEpoch, Long> firstDisputeNanos = new HashMap<>();
 
     private final Set<String> peersBeingChecked = ConcurrentHashMap.newKeySet();
-    /** The causes of earlier halts whose first certificate this replica's log has not yet been shown to contain. */
-    private final List<ConflictEvidence> unresolvedConflicts = new CopyOnWriteArrayList<>();
+    /** The causes of earlier halts and suspensions whose first certificate this log has not yet been shown to contain. */
+    private final List<StoredConflict> unresolvedConflicts = new CopyOnWriteArrayList<>();
 
     private record DisputedEpoch(String peerId, long epoch) {}
 
@@ -64,11 +75,13 @@ final class RollbackDetector {
             BlockHistory history,
             EvidenceStore evidence,
             RotationConfirmations confirmations,
+            StreamSuspensions suspensions,
             Executor diskExecutor) {
         this.context = context;
         this.history = history;
         this.evidence = evidence;
         this.confirmations = confirmations;
+        this.suspensions = suspensions;
         this.diskExecutor = diskExecutor;
     }
 
@@ -79,38 +92,66 @@ final class RollbackDetector {
     /** Repeats an earlier halt from its evidence, without the peer. Call it before the first {@link #onCertified}. */
     void checkStoredEvidence() {
         ChainState state = context.getChainState();
-        for (ConflictEvidence conflict : evidence.listConflicts()) {
+        for (StoredConflict stored : evidence.listConflicts()) {
+            ConflictEvidence conflict = stored.conflict();
             BlockHeader header = Certificates.getTrustedHeader(conflict.getFirst());
             if (!header.getOrganizationId().equals(context.getOrganizationId())
                     || conflict.getDescription().endsWith(RETIRED_KEYS_SUFFIX)) {
                 continue;
             }
             if (state == null || mayDescendFrom(header, state)) {
-                unresolvedConflicts.add(conflict);
+                unresolvedConflicts.add(stored);
             } else if (header.getHeight() > state.getHeight() || !isArchived(header.getHeight(), conflict.getFirst())) {
-                repeatHalt(conflict, state);
+                applyStoredConflict(stored, state);
             }
         }
     }
 
     /** Continues {@link #checkStoredEvidence} through the blocks that follow the checkpoint. */
     void onCertified(ChainState state, Certificate certificate) {
-        for (ConflictEvidence conflict : List.copyOf(unresolvedConflicts)) {
-            if (certificate.getHeader().equals(conflict.getFirst().getHeader())) {
-                unresolvedConflicts.remove(conflict);
-            } else if (!mayDescendFrom(Certificates.getTrustedHeader(conflict.getFirst()), state)) {
-                unresolvedConflicts.remove(conflict);
-                repeatHalt(conflict, state);
+        for (StoredConflict stored : unresolvedConflicts) {
+            Certificate disputed = stored.conflict().getFirst();
+            if (certificate.getHeader().equals(disputed.getHeader())) {
+                unresolvedConflicts.remove(stored);
+            } else if (!mayDescendFrom(Certificates.getTrustedHeader(disputed), state)) {
+                unresolvedConflicts.remove(stored);
+                applyStoredConflict(stored, state);
             }
         }
     }
 
-    /** Releases 0.1.0 and 0.2.0 also halted for retired keys, and stored that evidence without the suffix. */
-    private void repeatHalt(ConflictEvidence conflict, ChainState state) {
-        if (conflict.getDescription().endsWith(UNCONFIRMED_ROTATION_SUFFIX)
+    /** Releases 0.1.0 and 0.2.0 also halted for retired keys, and stored that evidence without a suffix. */
+    private void applyStoredConflict(StoredConflict stored, ChainState state) {
+        ConflictEvidence conflict = stored.conflict();
+        String description = conflict.getDescription();
+        if (description.endsWith(SUSPENSION_SUFFIX) || description.endsWith(UNCONFIRMED_ROTATION_SUFFIX)) {
+            suspensions.suspendStream(stored.peerId(), conflict);
+        } else if (description.endsWith(SEVERAL_PEERS_SUFFIX)
                 || hasCurrentSigner(conflict.getFirst(), state.getKeySet())) {
             haltReplica(conflict);
         }
+    }
+
+    /** Ends the suspensions that are no longer needed, and halts if two remain. Call it periodically. */
+    void checkSuspensions() {
+        if (suspensions.getConflictsByPeer().isEmpty()) {
+            return;
+        }
+        diskExecutor.execute(() -> {
+            try {
+                List<String> peerIds = suspensions.resumeConfirmedStreams();
+                if (peerIds.size() > 1) {
+                    ConflictEvidence conflict = Objects.requireNonNull(
+                            suspensions.getConflictsByPeer().get(peerIds.getLast()));
+                    String description = String.join(" and ", peerIds) + SEVERAL_PEERS_SUFFIX;
+                    storeAndHalt(
+                            peerIds.getLast(),
+                            conflict.toBuilder().setDescription(description).build());
+                }
+            } catch (ApiException exception) {
+                LOGGER.debug("Cannot check the suspended streams: {}", exception.getMessage());
+            }
+        });
     }
 
     /**
@@ -150,18 +191,25 @@ final class RollbackDetector {
         }
         String description = peerId + " holds a certificate of " + organizationId + " for height " + header.getHeight()
                 + " that contradicts this replica's block at height " + ownHeight;
-        ConflictEvidence.Builder conflict = ConflictEvidence.newBuilder().setDescription(description);
-        if (!hasCurrentSigner(certificate, state.getKeySet())) {
-            // A relay that holds the retired keys could have inserted the certificate.
-            if (!remoteId.equals(peerId) || !isConfirmationOverdue(peerId, header.getKeyEpoch())) {
-                conflict.setDescription(description + RETIRED_KEYS_SUFFIX);
-                evidence.add(
-                        peerId, conflict.setFirst(certificate).setSecond(own).build());
-                return;
-            }
-            conflict.setDescription(description + UNCONFIRMED_ROTATION_SUFFIX);
+        ConflictEvidence.Builder conflict =
+                ConflictEvidence.newBuilder().setFirst(certificate).setSecond(own);
+        // A relay that holds the retired keys could have inserted the certificate.
+        boolean isDirect = remoteId.equals(peerId);
+        if (hasCurrentSigner(certificate, state.getKeySet())) {
+            storeAndHalt(peerId, conflict.setDescription(description).build());
+        } else if (!isDirect || !isConfirmationOverdue(peerId, header.getKeyEpoch())) {
+            evidence.add(
+                    peerId,
+                    conflict.setDescription(description + RETIRED_KEYS_SUFFIX).build());
+        } else if (!suspensions.isSuspended(peerId)) {
+            ConflictEvidence cause =
+                    conflict.setDescription(description + SUSPENSION_SUFFIX).build();
+            evidence.addWithoutLimit(peerId, cause);
+            suspensions.suspendStream(peerId, cause);
         }
-        ConflictEvidence cause = conflict.setFirst(certificate).setSecond(own).build();
+    }
+
+    private void storeAndHalt(String peerId, ConflictEvidence cause) {
         evidence.addWithoutLimit(peerId, cause);
         // Queued behind the write of the evidence.
         diskExecutor.execute(() -> haltReplica(cause));
@@ -179,10 +227,6 @@ final class RollbackDetector {
         if (epoch < confirmations.countConfirmedEpochs(peerId)) {
             return false;
         }
-        int impliedEpochCount = confirmations.takeImpliedEpochCount(peerId);
-        firstDisputeNanos
-                .keySet()
-                .removeIf(disputed -> disputed.peerId().equals(peerId) && disputed.epoch() < impliedEpochCount);
         long nowNanos = context.getEnvironment().getMonotonicNanos();
         long firstNanos = firstDisputeNanos.computeIfAbsent(new DisputedEpoch(peerId, epoch), _ -> nowNanos);
         return nowNanos - firstNanos >= CONFIRMATION_TIMEOUT.toNanos();

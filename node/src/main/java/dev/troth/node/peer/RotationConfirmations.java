@@ -8,12 +8,8 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ConfirmedRotations;
 import dev.troth.protocol.ApiException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -35,10 +31,6 @@ final class RotationConfirmations {
     /** Of this log's epoch ends, from epoch 0. Confined to the disk executor. */
     private final List<Long> ownFingerprints = new ArrayList<>();
 
-    /** By peer. Confined to the disk executor. */
-    private final Map<String, Integer> impliedEpochCounts = new HashMap<>();
-
-    private final Map<String, Long> unreportedFingerprints = new ConcurrentHashMap<>();
     private volatile ConfirmedRotations rotations = ConfirmedRotations.getDefaultInstance();
 
     RotationConfirmations(PeerContext context, BlockHistory history, Disk disk, Executor diskExecutor) {
@@ -77,37 +69,6 @@ final class RotationConfirmations {
                 EvidenceFiles.replaceFile(disk, FILE_NAME, rotations);
             }
         });
-    }
-
-    /**
-     * Records that the cursor of {@code peerId} keeps up with this replica's stream, which implies its rotations. That is
-     * never stored, because the cursor of a lost history can match for a while.
-     */
-    void recordCurrentPeer(String peerId) {
-        submitCheck(peerId, () -> {
-            List<Long> fingerprints = listOwnFingerprints();
-            if (!fingerprints.isEmpty()) {
-                unreportedFingerprints.put(peerId, fingerprints.getLast());
-                impliedEpochCounts.put(peerId, fingerprints.size());
-            }
-        });
-    }
-
-    /** Returns the results of {@link #recordCurrentPeer} since the last call, for the other replicas. */
-    ConfirmedRotations takeImpliedRotations() {
-        Map<String, Long> taken = new TreeMap<>(unreportedFingerprints);
-        taken.forEach(unreportedFingerprints::remove);
-        return ConfirmedRotations.newBuilder().putAllFingerprints(taken).build();
-    }
-
-    /** Takes an entry of another replica's {@link #takeImpliedRotations}. */
-    void recordImpliedRotation(String peerId, long fingerprint) {
-        submitCheck(peerId, () -> impliedEpochCounts.merge(peerId, countEndedEpochs(fingerprint), Math::max));
-    }
-
-    /** Returns the number of epoch ends that {@code peerId} has implied since the last call. Call it on the disk executor. */
-    int takeImpliedEpochCount(String peerId) {
-        return Objects.requireNonNullElse(impliedEpochCounts.remove(peerId), 0);
     }
 
     /** Does nothing while an earlier check of {@code peerId} waits; the peer repeats its request. */

@@ -36,14 +36,6 @@ final class ServedStream implements StreamSession {
     /** On the monotonic clock. No batch is delayed before this time. */
     private long flushEndNanos;
 
-    /** The number of certified messages when the last request arrived. */
-    private long lastRequestSentCount;
-
-    /** The last cursor of a direct receiver of release 0.1.0 or 0.2.0, or -1. */
-    private long olderReceiverCursor = -1;
-    /** The first key epoch whose certificate has not been requested from that receiver at an equal message count. */
-    private long nextComparedEpoch;
-
     private long sentBytes;
     private long limitBytes;
     private ByteString slice = ByteString.EMPTY;
@@ -67,7 +59,6 @@ final class ServedStream implements StreamSession {
                         request.getRelay().getEncryptionKey(),
                         context.getEnvironment().getRandom());
         dueEndSequence = server.getSentCount(receiver);
-        lastRequestSentCount = dueEndSequence;
         flushEndNanos = context.getEnvironment().getMonotonicNanos();
         // An expired subscription resumes under its old id, with the receiver's count.
         sentBytes = request.getReceivedBytes();
@@ -75,15 +66,6 @@ final class ServedStream implements StreamSession {
 
     @Override
     public void onRequest(StreamRequest request) {
-        long sentCount = server.getSentCount(receiver);
-        // A relay could alter the cursor.
-        if (encryptor == null
-                && !request.getDisputesInvalidSlices()
-                && request.getCursor() >= lastRequestSentCount
-                && request.getCursor() <= sentCount) {
-            server.onReceiverCurrent(receiver);
-        }
-        lastRequestSentCount = sentCount;
         nextSequence = Math.max(nextSequence, request.getCursor());
         grantedEndSequence = encryptor != null ? request.getCursor() + RelayGrants.MESSAGES_PER_GRANT : Long.MAX_VALUE;
         limitBytes = request.getReceivedBytes() + request.getWindowBytes();
@@ -94,43 +76,14 @@ final class ServedStream implements StreamSession {
                 .setRequestNanos(request.getRequestNanos())
                 .setReceiverKeyEpoch(context.getInboxState().getKeySet(receiver).getEpoch())
                 .setWallMillis(context.getEnvironment().getWallMillis()));
-        if (encryptor == null && !request.getDisputesInvalidSlices()) {
-            if (olderReceiverCursor < 0 && request.getCursor() > 0 && request.getCursor() < sentCount) {
-                requestCertificate(request.getCursor() - 1);
-                // Restores the count.
-                sendHeartbeat(StreamHeartbeat.newBuilder());
-            }
-            olderReceiverCursor = request.getCursor();
-        }
         if (!readFailed) {
             sendSlices();
         }
     }
 
-    /**
-     * A receiver of release 0.1.0 or 0.2.0 rejects a second history's slices in silence, and subscribes again. It shows the
-     * certificate that {@link RollbackDetector} needs only for a heartbeat whose {@code sentCount} is below its cursor, as
-     * that of a lagging replica is, and takes it from that heartbeat's key epoch.
-     */
-    private void requestCertificate(long sentCount) {
-        sendHeartbeat(StreamHeartbeat.newBuilder(), sentCount, server.selectCertificateEpoch(receiver));
-    }
-
     @Override
     public void onTick() {
-        long sentCount = server.getSentCount(receiver);
-        if (sentCount < olderReceiverCursor) {
-            requestCertificate(sentCount);
-        } else {
-            // An equal count can be that of other messages.
-            if (sentCount > 0
-                    && sentCount == olderReceiverCursor
-                    && server.isCurrent()
-                    && nextComparedEpoch <= context.getKeySet().getEpoch()) {
-                sendHeartbeat(StreamHeartbeat.newBuilder(), sentCount - 1, nextComparedEpoch++);
-            }
-            sendHeartbeat(StreamHeartbeat.newBuilder());
-        }
+        sendHeartbeat(StreamHeartbeat.newBuilder());
         sendSlices();
     }
 
@@ -220,19 +173,14 @@ final class ServedStream implements StreamSession {
     }
 
     private void sendHeartbeat(StreamHeartbeat.Builder heartbeat) {
-        sendHeartbeat(
-                heartbeat, server.getSentCount(receiver), context.getKeySet().getEpoch());
-    }
-
-    private void sendHeartbeat(StreamHeartbeat.Builder heartbeat, long sentCount, long keyEpoch) {
         if (hasQueueSpace()) {
             sendResponse(StreamResponse.newBuilder()
                     .setHeartbeat(heartbeat
                             .setCurrent(server.isCurrent() && !readFailed)
-                            .setSentCount(sentCount)
+                            .setSentCount(server.getSentCount(receiver))
                             .setChainHashPrefix(
                                     encryptor == null ? server.getChainHashPrefix(receiver) : ByteString.EMPTY)
-                            .setKeyEpoch(keyEpoch)));
+                            .setKeyEpoch(context.getKeySet().getEpoch())));
         }
     }
 

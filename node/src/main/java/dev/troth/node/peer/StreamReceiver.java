@@ -36,6 +36,7 @@ final class StreamReceiver {
     private final Tunnels tunnels;
     private final RelayGrants grants;
     private final EvidenceStore evidence;
+    private final StreamSuspensions suspensions;
     private final Consumer<List<PeerStatus>> statusListener;
     private final Consumer<Slice> onSliceQueued;
     private final SliceQueue slices;
@@ -55,6 +56,7 @@ final class StreamReceiver {
             Tunnels tunnels,
             RelayGrants grants,
             EvidenceStore evidence,
+            StreamSuspensions suspensions,
             Consumer<List<PeerStatus>> statusListener,
             Consumer<Slice> onSliceQueued) {
         this.context = context;
@@ -62,6 +64,7 @@ final class StreamReceiver {
         this.tunnels = tunnels;
         this.grants = grants;
         this.evidence = evidence;
+        this.suspensions = suspensions;
         this.statusListener = statusListener;
         this.onSliceQueued = onSliceQueued;
         // Smaller than the step by which a window is extended, so that freed space is never overlooked for long.
@@ -214,7 +217,7 @@ final class StreamReceiver {
 
     private void dispatchResponse(String sender, ReplicaLink link, StreamResponse response) {
         ReceivedStream stream = streams.get(sender);
-        if (stream != null && !stopped) {
+        if (stream != null && !stopped && !suspensions.isSuspended(sender)) {
             stream.onResponse(link, response);
         }
     }

@@ -6,6 +6,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.node.runtime.Connection;
+import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Member;
@@ -51,7 +52,6 @@ final class StreamServer {
     private final Map<String, SequencedSet<Client>> clients = new HashMap<>();
 
     private final SortedMap<String, List<Session>> sessionsByReceiver = new TreeMap<>();
-    private final Map<String, Long> certificateRequestCountsByReceiver = new HashMap<>();
     /** The state after the last block in {@link #recent}, which the context's may be ahead of. */
     private @Nullable ChainState state;
 
@@ -112,20 +112,6 @@ final class StreamServer {
 
     boolean isCurrent() {
         return group.isCurrent();
-    }
-
-    /** Call it when the cursor of {@code receiver}, which confirms no rotation, has kept up with its stream. */
-    void onReceiverCurrent(String receiver) {
-        if (group.isCaughtUp() && context.getKeySet().getEpoch() > 0) {
-            rollbackDetector.getConfirmations().recordCurrentPeer(receiver);
-        }
-    }
-
-    /** Returns each key epoch in turn, from the latest down, because only those that two histories share can be verified. */
-    long selectCertificateEpoch(String receiver) {
-        long latestEpoch = context.getKeySet().getEpoch();
-        return latestEpoch
-                - (certificateRequestCountsByReceiver.merge(receiver, 1L, Long::sum) - 1) % (latestEpoch + 1);
     }
 
     long getSentCount(String receiver) {
@@ -234,6 +220,11 @@ final class StreamServer {
                 session = null;
             }
             if (request.getCancel()) {
+                return;
+            }
+            if (isOwnStream && !request.getDisputesInvalidSlices()) {
+                LOGGER.warn(
+                        "Not serving {} through {}: {}", request.getReceiver(), remoteId, Release.UNSUPPORTED_REASON);
                 return;
             }
             if (session == null) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /**
  * Moves committed blocks through the prepare, fold and seal stages to the certifier. Under load the stages overlap, each
  * on its own thread. A block occupies the pipeline until it is archived, and the pipeline pulls the next one only when it
- * has room, so a slow replica falls behind on disk and not in memory.
+ * has capacity, so a slow replica falls behind on disk and not in memory.
  */
 final class ExecutionPipeline {
     /** Above the leader's limit on uncertified blocks, so that only a replica that is behind ever reaches it. */
@@ -84,9 +84,9 @@ final class ExecutionPipeline {
         });
     }
 
-    /** Frees the room of the oldest block in the pipeline. */
+    /** Frees the capacity of the oldest block in the pipeline. */
     synchronized void onArchived() {
-        if (!hasRoom()) {
+        if (!hasCapacity()) {
             stages.prepare().execute(this::admitBlocks);
         }
         inputBytes -= inputSizes.removeFirst();
@@ -97,23 +97,23 @@ final class ExecutionPipeline {
         return executedHeight;
     }
 
-    private synchronized boolean hasRoom() {
+    private synchronized boolean hasCapacity() {
         return inputSizes.size() < MAX_BLOCK_COUNT && inputBytes < MAX_INPUT_BYTES;
     }
 
-    private synchronized void occupyRoom(int inputSize) {
+    private synchronized void reserveCapacity(int inputSize) {
         inputSizes.add(inputSize);
         inputBytes += inputSize;
     }
 
     /** Prepares one block a task, so that the fold need not wait for the end of a backlog. */
     private void admitBlocks() {
-        CommittedBlock block = hasRoom() && !checkpoints.isBehind() ? source.takeNextBlock() : null;
+        CommittedBlock block = hasCapacity() && !checkpoints.isBehind() ? source.takeNextBlock() : null;
         if (block == null) {
             return;
         }
         timer.startStage(block.height(), StageTimer.Stage.EXECUTE);
-        occupyRoom(block.inputs().size());
+        reserveCapacity(block.inputs().size());
         PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
         stages.fold().execute(() -> executeBlock(block, prepared));
         stages.prepare().execute(this::admitBlocks);

@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.key.Majority;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.RaftProgress;
 import io.microraft.RaftRole;
@@ -108,8 +109,10 @@ final class CommitLearner {
                 || !state.isVotingMember(state.localEndpoint())) {
             return 0;
         }
-        long othersIndex = QuorumGate.findQuorumIndex(
-                ReplicaEndpoint.toIds(state.remoteVotingMembers()), id -> getSyncedIndex(reports.get(id), own));
+        long othersIndex = Majority.findHighestValue(
+                Long.MAX_VALUE,
+                ReplicaEndpoint.toIds(state.remoteVotingMembers()),
+                id -> getSyncedIndex(reports.get(id), own));
         long index = Math.min(othersIndex, own.getProgress().getSyncedIndex());
         return index > state.commitIndex() && state.log().getLogEntry(index).getTerm() == state.term() ? index : 0;
     }

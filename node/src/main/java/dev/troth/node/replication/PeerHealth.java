@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.key.Majority;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.RaftEnvelope;
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the other replicas' recent messages say about their fitness to vote and to lead. */
@@ -78,7 +78,8 @@ final class PeerHealth {
 
     /** As {@link #hasLiveMajority}, but does not count this replica. */
     boolean hasLiveMajorityOfOthers(Collection<String> otherVoterIds) {
-        return otherVoterIds.stream().filter(this::isLive).count() > (otherVoterIds.size() + 1) / 2;
+        return Majority.ofSelfAnd(otherVoterIds)
+                .isReachedBy(otherVoterIds.stream().filter(this::isLive).count());
     }
 
     boolean isLive(String peerId) {
@@ -87,12 +88,8 @@ final class PeerHealth {
 
     /** Returns the height that a majority of this replica and {@code otherVoterIds} has archived, by their last reports. */
     long computeMajorityArchivedHeight(Collection<String> otherVoterIds, long ownArchivedHeight) {
-        long[] heights = LongStream.concat(
-                        LongStream.of(ownArchivedHeight),
-                        otherVoterIds.stream().mapToLong(id -> getFitness(id).archivedHeight()))
-                .sorted()
-                .toArray();
-        return heights[otherVoterIds.size() / 2];
+        return Majority.findHighestValue(
+                ownArchivedHeight, otherVoterIds, id -> getFitness(id).archivedHeight());
     }
 
     /** Returns false if {@code peerId} reports that it could not propose as a leader. */
@@ -119,6 +116,7 @@ final class PeerHealth {
     }
 
     private static boolean hasMajority(Collection<String> otherVoterIds, Predicate<String> filter) {
-        return 1 + otherVoterIds.stream().filter(filter).count() > (otherVoterIds.size() + 1) / 2;
+        return Majority.ofSelfAnd(otherVoterIds)
+                .isReachedBy(1 + otherVoterIds.stream().filter(filter).count());
     }
 }

@@ -1,13 +1,12 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.key.Majority;
 import dev.troth.proto.RaftEnvelope;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +94,8 @@ final class QuorumGate {
      */
     List<Response> release(int currentTerm, Collection<String> otherVoterIds, long commitIndex, long durableIndex) {
         setTerm(currentTerm);
-        long quorumIndex = findQuorumIndex(otherVoterIds, id -> acceptedIndexes.getOrDefault(id, -1L));
+        long quorumIndex =
+                Majority.findHighestValue(Long.MAX_VALUE, otherVoterIds, id -> acceptedIndexes.getOrDefault(id, -1L));
         long releasedIndex = Math.max(commitIndex, Math.min(quorumIndex, durableIndex));
         List<Response> released = new ArrayList<>();
         for (Response response : List.copyOf(withheld.values())) {
@@ -109,17 +109,6 @@ final class QuorumGate {
             }
         }
         return released;
-    }
-
-    /** Returns the highest index that enough of {@code otherVoterIds} have to form a majority with this replica. */
-    static long findQuorumIndex(Collection<String> otherVoterIds, ToLongFunction<String> getIndex) {
-        long[] indexes = new long[otherVoterIds.size()];
-        int count = 0;
-        for (String id : otherVoterIds) {
-            indexes[count++] = getIndex.applyAsLong(id);
-        }
-        Arrays.sort(indexes);
-        return indexes[count / 2];
     }
 
     boolean isEmpty() {

@@ -98,11 +98,7 @@ final class RaftMessenger implements Transport {
         RaftState state = node.get().state();
         boolean currentTerm = envelope.getTerm() == state.term();
         if ((envelope.hasAppend() || envelope.hasSnapshotOffer()) && envelope.getTerm() >= state.term()) {
-            local.blocks()
-                    .setMajorityArchivedHeight(
-                            envelope.hasMajorityArchivedHeight()
-                                    ? envelope.getMajorityArchivedHeight()
-                                    : envelope.getArchivedHeight());
+            local.blocks().setMajorityArchivedHeight(envelope.getMajorityArchivedHeight());
         }
         switch (envelope.getBodyCase()) {
             case APPEND_ACCEPTED -> {

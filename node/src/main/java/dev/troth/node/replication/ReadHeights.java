@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.key.Majority;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.runtime.Environment;
@@ -213,7 +214,8 @@ final class ReadHeights {
                     .map(current.replies()::get)
                     .filter(reply -> reply != null && reply.getTerm() <= leader.getTerm())
                     .count();
-            if (leader.hasLeaderCommittedHeight() && confirmationCount > leader.getVoterIdsCount() / 2) {
+            if (leader.hasLeaderCommittedHeight()
+                    && new Majority(leader.getVoterIdsCount()).isReachedBy(confirmationCount)) {
                 completeRounds(current, leader.getLeaderCommittedHeight());
                 return;
             }

@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.key.Majority;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
@@ -64,6 +65,10 @@ final class Recovery {
     }
 
     void addAnswer(String senderId, RaftReplicaState answer) {
+        // The answer of an unsupported release lacks this field, and can precede the report that names the release.
+        if (!answer.hasLastLogHeight()) {
+            return;
+        }
         answers.put(senderId, answer);
         observeState(answer);
         firstStartAuthorized |= answer.getFirstStartAuthorized();
@@ -103,7 +108,10 @@ final class Recovery {
         List<String> voterIds = latestVoters.ids();
         return !historyKnown
                 && getSilentIds(voterIds).isEmpty()
-                && (firstStartAuthorized || 2 * getDisklessIds(voterIds).size() < voterIds.size());
+                && (firstStartAuthorized
+                        || new Majority(voterIds.size())
+                                .isReachedBy(voterIds.size()
+                                        - getDisklessIds(voterIds).size()));
     }
 
     /** Returns the latest answer of each replica, and this replica's state at its start. */
@@ -115,7 +123,7 @@ final class Recovery {
 
     /** Returns whether this replica started with its log, or has had none to lose. */
     boolean hasKeptOwnDisk() {
-        return firstStartSeen || hasKeptDisk(ownState);
+        return firstStartSeen || ownState.getDiskKept();
     }
 
     List<String> getSilentVoterIds() {
@@ -237,8 +245,7 @@ final class Recovery {
 
     /** A leader whose log ends before a certified block would commit another at that height. */
     boolean hasLogWithCertifiedBlocks() {
-        RaftReplicaState latest = findLatestState();
-        return !latest.hasLastLogHeight() || latest.getLastLogHeight() >= getCertifiedHeight();
+        return findLatestState().getLastLogHeight() >= getCertifiedHeight();
     }
 
     private boolean isReached(LogPosition position) {
@@ -254,7 +261,7 @@ final class Recovery {
                 .filter(RaftReplicaState::getRecovered)
                 .map(LogPosition::of)
                 .sorted()
-                .skip(voterIds.size() / 2)
+                .skip(new Majority(voterIds.size()).getSize() - 1)
                 .findFirst()
                 .orElse(null);
     }
@@ -264,8 +271,7 @@ final class Recovery {
         // later count as a lost disk.
         boolean isSufficient = historyKnown
                 ? hasEnoughDisks(voterIds) && getNewMachineIds(voterIds).isEmpty()
-                : isFirstStart()
-                        && getAnswers(voterIds).noneMatch(answer -> answer.hasDiskKept() && !answer.getDiskKept());
+                : isFirstStart() && getAnswers(voterIds).allMatch(RaftReplicaState::getDiskKept);
         return isSufficient && getSilentIds(voterIds).isEmpty() ? findLatestPosition(getAnswers(voterIds)) : null;
     }
 
@@ -313,14 +319,9 @@ final class Recovery {
 
     /** A log that is still being refilled counts as lost, unless another is known to hold everything that it lacks. */
     private boolean isDiskless(RaftReplicaState state) {
-        return !hasKeptDisk(state)
+        return !state.getDiskKept()
                 && (!state.hasRequiredPosition()
                         || LogPosition.of(findLatestState()).isBefore(LogPosition.decode(state.getRequiredPosition())));
-    }
-
-    /** A replica of release 0.1.0 does not set {@code disk_kept}. */
-    private static boolean hasKeptDisk(RaftReplicaState state) {
-        return state.hasDiskKept() ? state.getDiskKept() : state.getRecovered() || state.getLastLogIndex() > 0;
     }
 
     private static LogPosition findLatestPosition(Stream<RaftReplicaState> states) {

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.hash.Hashes;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.proto.Certificate;
@@ -43,11 +42,8 @@ public record KeyProofs(
     /** Requires a signature by the key of {@code name} in the latest epoch that either replica knows. */
     void verifyProof(ReplicaName name, ByteString challenge, ByteString proofBytes) throws VerificationException {
         KeyProof proof = Protobufs.parse(KeyProof.parser(), proofBytes, "the key proof");
-        KeySet keySet = knownKeySet.get();
-        while (keySet.getEpoch() < proof.getKeyHistoryCount()) {
-            Certificate epochEnd = proof.getKeyHistory((int) keySet.getEpoch());
-            keySet = KeySets.getSuccessor(Certificates.verify(federationId, name.organizationId(), keySet, epochEnd));
-        }
+        KeySet keySet = KeySets.followEpochEnds(
+                federationId, name.organizationId(), knownKeySet.get(), proof.getKeyHistoryList());
         for (Member member : keySet.getMembersList()) {
             if (member.getId().equals(name.replicaId())
                     && proof.getSignaturesList().stream()

@@ -301,6 +301,8 @@ class FaultyPeerTest {
     @ParameterizedTest
     @CsvSource({"false, 0", "false, 20", "true, 0", "true, 20"})
     void haltsASecondHistoryThatRetiredEverySignerOfTheFirst(boolean firstHistoryRotated, int laterMessageCount) {
+        // The evidence of one peer only suspends its stream.
+        sender.sendBatch(federation.groups.getLast(), 5, 16, true);
         sender.sendBatch(receiver, 5, 16, true);
         if (firstHistoryRotated) {
             sender.rotateKeys();
@@ -352,7 +354,7 @@ class FaultyPeerTest {
     }
 
     private StreamRequest.Builder createRequest() {
-        return StreamRequest.newBuilder()
+        return StreamRequest.newBuilder().setDisputesInvalidSlices(true)
                 .setSender(sender.id)
                 .setReceiver(receiver.id)
                 .setWindowBytes(1 << 20);

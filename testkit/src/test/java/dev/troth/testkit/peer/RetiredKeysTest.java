@@ -1,32 +1,22 @@
 package dev.troth.testkit.peer;
 
+import dev.troth.proto.Reachability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.disk.DiskFile;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.PeerStatus;
-import dev.troth.proto.StreamHeartbeat;
 import dev.troth.proto.StreamRequest;
-import dev.troth.proto.StreamResponse;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Queue;
-import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart must not make a replica take retired keys for current ones. */
 class RetiredKeysTest {
@@ -91,90 +81,71 @@ class RetiredKeysTest {
         assertThat(sender.getPeerStatus(2, receiver).getConflictsList()).hasSize(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void doesNotHaltWhileAPeerOfAnOlderReleaseFollowsTheStream(boolean hasLoad) {
-        removeConfirmationsFromRequests();
-        sender.rotateKeys();
-        List<Connection> connections = connectToReplicas(sender.replicas);
-        ByteString dispute = createDispute();
+    @Test
+    void refusesAPeerOfAnUnsupportedReleaseUntilItIsUpgraded() {
+        emulateUnsupportedReceivers();
+        sender.listMachines().forEach(SimulatedMachine::crash);
+        sender.replicas.forEach(ScriptedReplica::start);
+        sender.sendMessage(receiver);
+        federation.runForMillis(10_000);
+        assertThat(receiver.getReceivedMessages(sender)).isEmpty();
 
-        for (int index = 0; index < 100; index++) {
-            connections.forEach(connection -> connection.send(dispute));
-            if (hasLoad) {
-                sender.sendMessage(receiver);
-            }
-            federation.runForMillis(200);
-        }
+        federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
 
-        assertThat(sender.replicas).allMatch(replica -> replica.haltCauses.isEmpty());
-        assertThat(sender.getPeerStatus(2, receiver).getConflictsList()).hasSize(1);
+        federation.awaitDeliveryMillis(sender, receiver);
     }
 
-    /** The second history passes through the message count of the first, at which the peer's cursor looks current. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 20})
-    void haltsASecondHistoryForAPeerOfAnOlderRelease(int lostMessageCount) {
-        removeConfirmationsFromRequests();
-        sender.sendBatch(receiver, lostMessageCount, 16, true);
-        federation.awaitDeliveryMillis(sender, receiver);
-        sender.listMachines().forEach(SimulatedMachine::crash);
-        sender.start(federation.definition);
+    /** This peer sends exactly what a correct one sends after a rollback, and only to a follower. */
+    @Test
+    void suspendsTheStreamOfAPeerWithAForgeryUntilItConfirmsTheRotation() {
+        federation.network.setFrameInterceptor((_, _, frame) -> {
+            StreamRequest request = ScriptedFederation.parseRequest(frame);
+            return request.getSender().equals(sender.id) && request.hasSenderEpochEndFingerprint()
+                    ? List.of()
+                    : List.of(frame);
+        });
         sender.rotateKeys();
+        repeatDisputeForTenSeconds();
+        federation.runForMillis(5_000);
+        assertStreamIsSuspended();
 
-        for (int index = 0; index < 3; index++) {
-            federation.runForMillis(3_000);
-            sender.sendMessage(receiver);
-        }
+        sender.listMachines().forEach(SimulatedMachine::losePower);
+        sender.replicas.forEach(ScriptedReplica::start);
+        assertStreamIsSuspended();
+
+        federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
+        federation.awaitDeliveryMillis(receiver, sender);
+        assertThat(countHaltedReplicas()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,20", "true,20", "true,1", "true,5", "false,4"})
+    void suspendsTheOnlyPeerOfARotatedSecondHistory(boolean hasLostRotation, int messageCount) {
+        runSecondHistory(hasLostRotation, true, messageCount);
+
+        assertStreamIsSuspended();
+    }
+
+    @Test
+    void haltsASecondHistoryWithCurrentKeysAndAnEqualMessageCount() {
+        runSecondHistory(false, false, 5);
+
+        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
+    }
+
+    private void assertStreamIsSuspended() {
+        int receivedCount = sender.getReceivedMessages(receiver).size();
+        receiver.sendMessage(sender);
         federation.runForMillis(20_000);
 
-        assertThat(sender.replicas)
-                .filteredOn(replica -> !replica.haltCauses.isEmpty())
-                .hasSizeGreaterThanOrEqualTo(2);
-    }
-
-    /** Passes while the fault exists: this peer sends exactly what a correct one sends after a rollback. */
-    @Test
-    @Tag("known-issue")
-    void haltsForAForgeryOfAPeerThatNeverConfirmedTheRotation() {
-        federation.network.isolate(receiver.listMachines());
-        sender.rotateKeys();
-
-        repeatDisputeForTenSeconds();
-
-        assertThat(follower.haltCauses).singleElement().asString().contains("has not accepted the end");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false,false,20", "false,true,20", "true,false,20", "true,true,20", "true,true,1"})
-    void haltsARotatedSecondHistoryBesideAPeerOfAnyRelease(
-            boolean isOlderRelease, boolean hasLostRotation, int messageCount) {
-        runSecondHistory(isOlderRelease, hasLostRotation, true, messageCount);
-
-        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false,false,false", "false,true,true", "false,false,true", "true,false,false"})
-    void haltsASecondHistoryWithAnEqualMessageCount(
-            boolean isOlderRelease, boolean hasLostRotation, boolean hasSecondRotation) {
-        runSecondHistory(
-                isOlderRelease, hasLostRotation, hasSecondRotation, hasLostRotation == hasSecondRotation ? 5 : 4);
-
-        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
-    }
-
-    /** Passes while the fault exists: this peer's cursor equals that of a peer that has accepted the rotation. */
-    @Test
-    @Tag("known-issue")
-    void haltsAnEquallyLongRotatedHistoryBesideAnOlderPeerOnlyAtItsNextMessage() {
-        runSecondHistory(true, true, true, 5);
         assertThat(countHaltedReplicas()).isZero();
-
-        sender.sendMessage(receiver);
-        federation.runForMillis(60_000);
-
-        assertThat(countHaltedReplicas()).isGreaterThanOrEqualTo(2);
+        assertThat(sender.getReceivedMessages(receiver)).hasSize(receivedCount);
+        for (int index = 0; index < sender.replicas.size(); index++) {
+            PeerStatus status = sender.getPeerStatus(index, receiver);
+            assertThat(status.getReachability()).isEqualTo(Reachability.REACHABILITY_UNREACHABLE);
+            assertThat(status.getConflictsList())
+                    .anyMatch(conflict -> conflict.getDescription().contains("its stream is suspended"));
+        }
     }
 
     private long countHaltedReplicas() {
@@ -184,17 +155,12 @@ class RetiredKeysTest {
     }
 
     /** The lost history has 5 messages, and the second has {@code messageCount}. A rotation adds one. */
-    private void runSecondHistory(
-            boolean isOlderRelease, boolean hasLostRotation, boolean hasSecondRotation, int messageCount) {
+    private void runSecondHistory(boolean hasLostRotation, boolean hasSecondRotation, int messageCount) {
         if (hasLostRotation) {
             sender.rotateKeys();
         }
         sender.sendBatch(receiver, 5, 16, true);
         federation.awaitDeliveryMillis(sender, receiver);
-        long cursor = sender.getState().getSentCount(receiver.id);
-        NavigableMap<Long, Certificate> certificatesByEpoch = new TreeMap<>();
-        sender.blocks.forEach(block -> certificatesByEpoch.put(
-                Certificates.getTrustedHeader(block.certificate()).getKeyEpoch(), block.certificate()));
         sender.listMachines().forEach(SimulatedMachine::crash);
         // The receiver hears the second history only once it is complete.
         federation.network.setFrameInterceptor((_, _, frame) ->
@@ -206,49 +172,8 @@ class RetiredKeysTest {
         sender.sendBatch(receiver, messageCount, 17, true);
         federation.runForMillis(1_000);
 
-        if (isOlderRelease) {
-            emulateOlderReceiver(cursor, certificatesByEpoch);
-        } else {
-            federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
-        }
+        federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
         federation.runForMillis(60_000);
-    }
-
-    /**
-     * Releases 0.1.0 and 0.2.0 dispute no slice that they cannot verify. They dispute a periodic heartbeat below
-     * {@code cursor}, with the last certificate of its key epoch.
-     */
-    private void emulateOlderReceiver(long cursor, NavigableMap<Long, Certificate> certificatesByEpoch) {
-        Map<Long, Queue<Certificate>> disputesBySubscriptionId = new HashMap<>();
-        federation.network.setFrameInterceptor((_, _, frame) -> {
-            StreamRequest request = ScriptedFederation.parseRequest(frame);
-            if (request.getSender().equals(sender.id)) {
-                StreamRequest.Builder older =
-                        request.toBuilder().clearDisputesInvalidSlices().clearSenderEpochEndFingerprint();
-                if (request.hasDisputedCertificate()) {
-                    Queue<Certificate> disputes = disputesBySubscriptionId.get(request.getSubscriptionId());
-                    if (disputes == null || disputes.isEmpty()) {
-                        return List.of();
-                    }
-                    older.setDisputedCertificate(disputes.remove());
-                }
-                return List.of(older.build().toByteString());
-            }
-            StreamResponse response = ScriptedFederation.parseResponse(frame);
-            StreamHeartbeat heartbeat = response.getHeartbeat();
-            // The stream in the other direction is empty.
-            if (heartbeat.getCurrent()
-                    && !heartbeat.hasRequestNanos()
-                    && heartbeat.getSentCount() > 0
-                    && heartbeat.getSentCount() < cursor) {
-                disputesBySubscriptionId
-                        .computeIfAbsent(response.getSubscriptionId(), _ -> new ArrayDeque<>())
-                        .add(certificatesByEpoch
-                                .floorEntry(heartbeat.getKeyEpoch())
-                                .getValue());
-            }
-            return List.of(frame);
-        });
     }
 
     private void repeatDisputeForTenSeconds() {
@@ -297,7 +222,7 @@ class RetiredKeysTest {
         return certificate.build();
     }
 
-    private void removeConfirmationsFromRequests() {
+    private void emulateUnsupportedReceivers() {
         federation.network.setFrameInterceptor((_, _, frame) -> {
             StreamRequest request = ScriptedFederation.parseRequest(frame);
             return List.of(

@@ -69,7 +69,7 @@ class EarlyCommitTest {
         assertThat(reads).allSatisfy(read -> assertThat(read.join()).isGreaterThanOrEqualTo(height));
     }
 
-    /** Release 0.1.0 ignores the fields for early commits, and never sets them. */
+    /** A follower counts no commit while the leader's session lacks its generation. */
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void aFollowerThatLearnsNoCommitsGetsEachNoticeFromTheLeader(int size) {

@@ -1,5 +1,6 @@
 package dev.troth.testkit.replication;
 
+import dev.troth.proto.ReplicaRole;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -195,15 +196,15 @@ class SecondHistoryTest {
     }
 
     @Test
-    void recoversBesideReplicasThatAnswerAsTheFirstReleaseDoes() {
-        var group = SimulatedGroup.create(8, 3);
-        rewriteAnswers(
-                group,
-                state -> state.clearDiskKept()
-                        .clearRecordedVoters()
-                        .clearHasArchive()
-                        .clearKeySet());
+    void ignoresTheAnswersOfUnsupportedReleasesUntilTheyAreUpgraded() {
+        var group = SimulatedGroup.start(8, 3);
+        group.getMembers().forEach(member -> member.getMachine().losePower());
+        rewriteAnswers(group, state -> state.clearLastLogHeight().clearNewMachine());
         group.getMembers().forEach(TestReplica::start);
+        group.runFor(ofSeconds(10));
+        assertThat(group.getMembers()).allMatch(member -> member.getStatus().role() == ReplicaRole.REPLICA_ROLE_RECOVERING);
+
+        group.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
         group.waitUntilCommitting(group.getMembers());
 
         group.getMembers().forEach(member -> member.getMachine().losePower());
