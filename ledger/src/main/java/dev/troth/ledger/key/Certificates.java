@@ -1,5 +1,6 @@
 package dev.troth.ledger.key;
 
+import dev.troth.ledger.hash.Hashes;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
@@ -67,13 +68,14 @@ public final class Certificates {
             throw createFailure(
                     organizationId, header, "it has " + signatureCount + " of the " + quorum + " required signatures");
         }
+        ByteString signedHeader = followLink(header, certificate);
         Set<Integer> signers = new HashSet<>();
         for (ReplicaSignature signature : certificate.getSignaturesList()) {
             int index = signature.getMemberIndex();
             if (!signers.add(index)) {
                 throw createFailure(organizationId, header, "member_index " + index + " is repeated");
             }
-            if (!isValidSignature(keySet, certificate.getHeader(), signature)) {
+            if (!isValidSignature(keySet, signedHeader, signature)) {
                 throw createFailure(
                         organizationId, header, "the signature with member_index " + index + " does not verify");
             }
@@ -82,7 +84,14 @@ public final class Certificates {
     }
 
     /** Copies a certificate that may alias a whole block, and drops unknown fields, which no signature covers. */
-    public static Certificate detach(Certificate certificate) {
+    public static Certificate copy(Certificate certificate) {
+        Certificate.Builder copy = copyWithoutLink(certificate).toBuilder();
+        certificate.getLaterHeadersList().forEach(header -> copy.addLaterHeaders(ByteString.copyFrom(header.toByteArray())));
+        return copy.build();
+    }
+
+    /** As {@link #copy}, but a linked certificate becomes invalid. No rules version accepts one in a slice. */
+    public static Certificate copyWithoutLink(Certificate certificate) {
         Certificate.Builder copy = Certificate.newBuilder()
                 .setHeader(ByteString.copyFrom(certificate.getHeader().toByteArray()));
         for (ReplicaSignature signature : certificate.getSignaturesList()) {
@@ -91,6 +100,26 @@ public final class Certificates {
                     .setSignature(ByteString.copyFrom(signature.getSignature().toByteArray())));
         }
         return copy.build();
+    }
+
+    /** Returns a certificate for {@code headerBytes} that relies on the signatures of {@code next}, the following block's. */
+    public static Certificate linkHeader(ByteString headerBytes, Certificate next) {
+        return Certificate.newBuilder().setHeader(headerBytes).addLaterHeaders(next.getHeader()).addAllLaterHeaders(next.getLaterHeadersList()).addAllSignatures(next.getSignaturesList()).build();
+    }
+
+    /** Returns the header that the signatures must cover. */
+    private static ByteString followLink(BlockHeader first, Certificate certificate) throws VerificationException {
+        ByteString lastBytes = certificate.getHeader();
+        BlockHeader last = first;
+        for (ByteString bytes : certificate.getLaterHeadersList()) {
+            BlockHeader next = Protobufs.parse(BlockHeader.parser(), bytes, "an entry of later_headers");
+            if (last.hasNextKeySet() || next.getKeyEpoch() != first.getKeyEpoch() || !next.getPreviousHash().equals(Hashes.hashHeader(lastBytes))) {
+                throw createFailure(first.getOrganizationId(), first, "later_headers is no hash chain within its key epoch");
+            }
+            lastBytes = bytes;
+            last = next;
+        }
+        return lastBytes;
     }
 
     private static VerificationException createFailure(String organizationId, BlockHeader header, String reason) {

@@ -132,7 +132,7 @@ public final class BlockProofs {
                 .setFirstSequence(first.start().getMessageCount())
                 .setPreviousHash(first.start().getChainHash())
                 .setHeadProof(slice.getHeadProof())
-                .setCertificate(slice.getCertificate())
+                .setCertificate(Certificates.copyWithoutLink(slice.getCertificate()))
                 .addAllKeyHistory(getKeyHistory(slice.getCertificate()));
         remaining.forEach(batch -> proof.addBatches(batch.digest()));
         return new ProvenBatch(first, new LeafHasher(first.batch().getSaltSeed()), proof.build());

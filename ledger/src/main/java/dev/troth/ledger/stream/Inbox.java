@@ -100,7 +100,7 @@ public final class Inbox {
             KeySet keySet = epoch == 0
                     ? Objects.requireNonNull(KeySets.findInitialKeySet(federation, stream.getSender()))
                     : KeySets.getSuccessor(Certificates.parseHeader(stream.getKeyHistory((int) epoch - 1)));
-            Certificate certificate = Certificates.detach(slice.getCertificate());
+            Certificate certificate = Certificates.copyWithoutLink(slice.getCertificate());
             BlockHeader header = Certificates.verify(federation.getId(), stream.getSender(), keySet, certificate);
             for (MessageBatch batch : slice.getBatchesList()) {
                 Batches.validate(batch);
@@ -124,10 +124,10 @@ public final class Inbox {
         }
         InboundStream.Builder next = stream.toBuilder();
         for (int epoch = stream.getKeyHistoryCount(); epoch < slice.getKeyHistoryCount(); epoch++) {
-            Certificate epochEnd = Certificates.detach(slice.getKeyHistory(epoch));
+            Certificate epochEnd = Certificates.copyWithoutLink(slice.getKeyHistory(epoch));
             advanceEpoch(next, epochEnd, verifyCertificate(next, epochEnd));
         }
-        Certificate certificate = Certificates.detach(slice.getCertificate());
+        Certificate certificate = Certificates.copyWithoutLink(slice.getCertificate());
         BlockHeader header = verifyCertificate(next, certificate);
         HashedSlice hashed = new HashedSlice(slice, null);
         StreamHead end = hashed.getBatches().getLast().end();

@@ -1,5 +1,6 @@
 package dev.troth.ledger.key;
 
+import dev.troth.ledger.hash.Hashes;
 import static dev.troth.ledger.TestOrganization.FEDERATION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,33 @@ class CertificatesTest {
     void acceptsAMajority() throws Exception {
         assertThat(certificate.getSignaturesCount()).isEqualTo(3);
         assertThat(Certificates.verify(FEDERATION_ID, "a", keySet, certificate)).isEqualTo(header);
+    }
+
+    @Test
+    void acceptsAHeaderThatIsLinkedToALaterCertificate() throws Exception {
+        BlockHeader second = createSuccessor(header);
+        Certificate linked = Certificates.linkHeader(header.toByteString(), linkToSuccessor(second));
+
+        assertThat(Certificates.verify(FEDERATION_ID, "a", keySet, Certificates.copy(linked))).isEqualTo(header);
+        assertRejected(Certificates.copyWithoutLink(linked), "does not verify");
+    }
+
+    @Test
+    void rejectsALinkThatIsBrokenOrPassesTheEndOfAnEpoch() {
+        Certificate linked = linkToSuccessor(header);
+        ByteString forged = header.toBuilder().setHeight(9).build().toByteString();
+
+        assertRejected(linked.toBuilder().setHeader(forged).build(), "no hash chain");
+        assertRejected(linkToSuccessor(header.toBuilder().setNextKeySet(keySet).build()), "no hash chain");
+        assertRejected(certificate.toBuilder().addAllLaterHeaders(linked.getLaterHeadersList()).build(), "does not verify");
+    }
+
+    private Certificate linkToSuccessor(BlockHeader first) {
+        return Certificates.linkHeader(first.toByteString(), organization.certify(createSuccessor(first)));
+    }
+
+    private static BlockHeader createSuccessor(BlockHeader previous) {
+        return previous.toBuilder().setHeight(previous.getHeight() + 1).setPreviousHash(Hashes.hashHeader(previous.toByteString())).build();
     }
 
     @Test

@@ -58,7 +58,13 @@ final class BacklogReader {
             for (int position = 0; position < entries.size() && !isCancelled.getAsBoolean(); position++) {
                 long height = entries.get(position).height();
                 ArchivedBlock block = history.readBlock(height);
-                if (!slice.add(height, findBatch(block, height, receiver)) || position == entries.size() - 1) {
+                boolean isFull = !slice.add(height, findBatch(block, height, receiver));
+                // A slice cannot end with a linked certificate.
+                if (block.getCertificate().getLaterHeadersCount() > 0) {
+                    if (position == entries.size() - 1) {
+                        entries = index.findEntries(receiver, sequence, 2 * entries.size());
+                    }
+                } else if (isFull || position == entries.size() - 1) {
                     return Optional.of(slice.build(
                             new StreamHeads(block.getOutgoingList()),
                             block.getCertificate(),

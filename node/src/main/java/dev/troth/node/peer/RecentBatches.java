@@ -72,7 +72,8 @@ final class RecentBatches {
                 break;
             }
         }
-        return slice.build(last.block().heads(), last.block().certificate(), List.of());
+        // Only the archive's reader continues past a linked certificate.
+        return last.block().certificate().getLaterHeadersCount() > 0 ? null : slice.build(last.block().heads(), last.block().certificate(), List.of());
     }
 
     private NavigableMap<Long, CachedBatch> getStream(String receiver) {

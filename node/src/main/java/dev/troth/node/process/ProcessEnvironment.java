@@ -1,5 +1,7 @@
 package dev.troth.node.process;
 
+import com.google.common.io.MoreFiles;
+import dev.troth.core.store.StateStore;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -42,6 +44,8 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     public static final Marker LAST_EVENT = MarkerFactory.getMarker("LAST_EVENT");
 
     public static final String LOCK_FILE = "lock";
+
+    private static final String SCRATCH_DIRECTORY = "scratch-state";
 
     /** A killed process holds its lock until the kernel has freed its memory. */
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
@@ -128,9 +132,21 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public synchronized RocksStateStore openStateStore() {
         if (stateStore == null) {
+ deleteScratchDirectory();
             stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
         }
         return stateStore;
+    }
+
+    @Override
+    public StateStore createScratchStore() {
+        return new RocksStateStore(dataDirectory.resolve(SCRATCH_DIRECTORY));
+    }
+
+    @Override
+    public void deleteScratchStore(StateStore store) {
+        store.close();
+        deleteScratchDirectory();
     }
 
     @Override
@@ -216,6 +232,17 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         return file;
+    }
+
+    private void deleteScratchDirectory() {
+        Path directory = dataDirectory.resolve(SCRATCH_DIRECTORY);
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete directory=" + directory, e);
+        }
     }
 
     private boolean isDataDirectoryMissing() {

@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import dev.troth.node.replica.archive.BlockRebuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
@@ -101,6 +102,7 @@ public final class Replica implements ReplicaService {
     private final GroupClock clock;
     private final BlockTransferClient transfers;
     private final ArchiveRepair repair;
+    private final BlockRebuilder rebuilder;
     private final ArchiveScrubber scrubber;
     private final ArchivedHistory history;
     private final CheckpointWriter checkpoints;
@@ -142,6 +144,7 @@ public final class Replica implements ReplicaService {
         scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair, log);
         history = new ArchivedHistory(
                 archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
+        rebuilder = new BlockRebuilder(environment, history, repair, log, transfers, new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
         checkpoints = new CheckpointWriter(stages, store, history);
         peers = new PeerStreams(
                 environment,
@@ -287,7 +290,7 @@ public final class Replica implements ReplicaService {
         }
         log.start(new LogListener(), initialCertifiedHeight);
         history.start();
-        repair.start();
+        repair.start(rebuilder::onRepairFailed);
         scrubber.start();
         SpareBlockCopier.start(environment, history, repair, peers::getMemberStatuses, readiness::isCaughtUp);
         clock.start();
@@ -445,6 +448,7 @@ public final class Replica implements ReplicaService {
                         != getFederation(state).getOrganizationsCount()) {
             trustOrganizations(getFederation(state));
         }
+        rebuilder.setLiveChargedBytes(block.output().chargedBytes());
         router.onCertified(block);
         listeners.forEach(listener -> listener.onCertified(block));
         proposer.onCertified(state);
@@ -496,10 +500,11 @@ public final class Replica implements ReplicaService {
     private void onTransferResponse(TransferResponse response) {
         switch (response.getRequest().getPurpose()) {
             case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
-            case TRANSFER_PURPOSE_EXECUTE -> pipeline.onFetchResponse(response);
+            case TRANSFER_PURPOSE_EXECUTE -> {pipeline.onFetchResponse(response);
+rebuilder.onFetchResponse(response);}
             case TRANSFER_PURPOSE_REPAIR -> {
                 repair.onResponse(response);
-                new CertificateRecovery(history, certifier, config.getInitialKeySet()).onRepairResponse(response);
+                new CertificateRecovery(history, rebuilder, certifier, config.getInitialKeySet()).onRepairResponse(response);
             }
             case TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> {}
         }

@@ -1,5 +1,6 @@
 package dev.troth.node.runtime;
 
+import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import java.util.random.RandomGenerator;
@@ -44,6 +45,15 @@ public interface Environment {
     Disk openHostDisk();
 
     StateStore openStateStore();
+
+    /** Creates an empty store that no restart keeps. At most one exists at a time. */
+    default StateStore createScratchStore() {
+        return new MemoryStateStore();
+    }
+
+    default void deleteScratchStore(StateStore store) {
+        store.close();
+    }
 
     Network getNetwork();
 

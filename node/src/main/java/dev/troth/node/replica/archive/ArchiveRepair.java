@@ -37,6 +37,7 @@ public final class ArchiveRepair {
     private final BlockArchive archive;
     private final SerialExecutor executor;
     private final BlockTransferClient transfers;
+    private volatile Runnable failureListener = () -> {};
     private volatile boolean hasQueuedSpares;
 
     // Confined to the executor.
@@ -51,7 +52,9 @@ public final class ArchiveRepair {
         this.transfers = transfers;
     }
 
-    public void start() {
+    /** {@code onFailure} runs whenever every connected replica has lacked a damaged block. */
+    public void start(Runnable onFailure) {
+failureListener = onFailure;
         executor.repeat(RETRY_INTERVAL, this::continueRepair);
     }
 
@@ -64,6 +67,10 @@ public final class ArchiveRepair {
     public @Nullable Long findFirstDamagedHeight() {
         return archive.findFirstUnrepairedHeight();
     }
+
+    @Nullable HeightRange findFirstDamagedRange() {
+return archive.findDamagedRange(1);
+}
 
     /** Returns the archived block, or null if it is damaged, in which case its repair starts. Thread-safe. */
     @Nullable
@@ -135,8 +142,8 @@ public final class ArchiveRepair {
         });
     }
 
-    /** Stores {@code blocks} up to the first that is invalid or not needed. */
-    private void repairRun(long firstHeight, List<ArchivedBlock> blocks, String source) {
+    /** Stores {@code blocks} up to the first that is invalid or not needed. Thread-safe. */
+    void repairRun(long firstHeight, List<ArchivedBlock> blocks, String source) {
         int count = 0;
         while (count < blocks.size()
                 && archive.isDamaged(firstHeight + count)
@@ -176,6 +183,9 @@ public final class ArchiveRepair {
     /** Asks every replica for each damaged height in turn, so that one that no replica has does not block the others. */
     private void requestRepair() {
         boolean hasAskedAll = emptyResponseCount >= transfers.getReplicaCount();
+        if (hasAskedAll && emptyResponseCount > 0) {
+failureListener.run();
+}
         HeightRange range = archive.findDamagedRange(hasAskedAll ? requestedHeight + 1 : requestedHeight);
         if (range == null) {
             range = archive.findDamagedRange(1);

@@ -1,5 +1,7 @@
 package dev.troth.node.replica.archive;
 
+import dev.troth.proto.BlockHeader;
+import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.key.Certificates;
@@ -157,7 +159,7 @@ public final class ArchivedHistory implements BlockHistory {
         // Signature sets differ between replicas, so the state holds only the heights of its own certificates.
         return state.getEpochEndHeights().stream()
                 .map(height -> epochEndCertificates.computeIfAbsent(
-                        height, _ -> Certificates.detach(readBlock(height).getCertificate())))
+                        height, _ -> Certificates.copy(readBlock(height).getCertificate())))
                 .toList();
     }
 
@@ -168,6 +170,21 @@ public final class ArchivedHistory implements BlockHistory {
             return unwritten;
         }
         return repair.readOrReport(height);
+    }
+
+    @Nullable BlockHeader findHeader(long height) {
+        ArchivedBlock block = findBlock(height);
+        return block == null ? null : Certificates.getTrustedHeader(block.getCertificate());
+    }
+
+    /** Returns the hash of the certified header at {@code height} without reading that block, or null. */
+    @Nullable ByteString findHeaderHash(long height) {
+        ChainState state = chainState;
+        if (state != null && height == state.getHeight()) {
+            return state.getHeaderHash();
+        }
+        BlockHeader next = findHeader(height + 1);
+        return next == null ? null : next.getPreviousHash();
     }
 
     private void writeQueuedBlocks() {
@@ -191,7 +208,7 @@ public final class ArchivedHistory implements BlockHistory {
     private @Nullable Certificate findEpochEndCertificate(long height) {
         return epochEndCertificates.computeIfAbsent(height, _ -> {
             ArchivedBlock block = findBlock(height);
-            return block == null ? null : Certificates.detach(block.getCertificate());
+            return block == null ? null : Certificates.copy(block.getCertificate());
         });
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Signs the headers of damaged blocks again, for a replica that has executed them and finds no certificate. A replica never
  * executes a block below its checkpoint, so each would otherwise wait for the other. Thread-safe; it blocks on the disk.
  */
-public record CertificateRecovery(ArchivedHistory history, Certifier certifier, KeySet initialKeySet) {
+public record CertificateRecovery(ArchivedHistory history, BlockRebuilder rebuilder, Certifier certifier, KeySet initialKeySet) {
     /** Signs only the headers that the hash chain links to this replica's certified history. */
     public void onRepairResponse(TransferResponse response) {
         ChainState state = history.getChainState();
@@ -29,7 +29,7 @@ public record CertificateRecovery(ArchivedHistory history, Certifier certifier, 
             return;
         }
         int count = (int) Math.min(response.getUncertifiedHeadersCount(), state.getHeight() - firstHeight + 1);
-        ByteString lastHash = findHeaderHash(state, firstHeight + count - 1);
+        ByteString lastHash = findHeaderHash(firstHeight + count - 1);
         if (lastHash == null) {
             return;
         }
@@ -54,12 +54,9 @@ public record CertificateRecovery(ArchivedHistory history, Certifier certifier, 
         return headers.subList(startIndex, headers.size());
     }
 
-    private @Nullable ByteString findHeaderHash(ChainState state, long height) {
-        if (height == state.getHeight()) {
-            return state.getHeaderHash();
-        }
-        BlockHeader next = findHeader(height + 1);
-        return next == null ? null : next.getPreviousHash();
+    private @Nullable ByteString findHeaderHash(long height) {
+        ByteString rebuilt = rebuilder.findHeaderHash(height);
+        return rebuilt == null ? history.findHeaderHash(height) : rebuilt;
     }
 
     private @Nullable KeySet findKeySet(ChainState state, long epoch) {
@@ -69,13 +66,8 @@ public record CertificateRecovery(ArchivedHistory history, Certifier certifier, 
         if (epoch == 0) {
             return initialKeySet;
         }
-        BlockHeader epochEnd = findHeader(state.getEpochEndHeights().get(Math.toIntExact(epoch - 1)));
+        BlockHeader epochEnd = history.findHeader(state.getEpochEndHeights().get(Math.toIntExact(epoch - 1)));
         return epochEnd == null ? null : epochEnd.getNextKeySet();
-    }
-
-    private @Nullable BlockHeader findHeader(long height) {
-        ArchivedBlock block = history.findBlock(height);
-        return block == null ? null : Certificates.getTrustedHeader(block.getCertificate());
     }
 
     private static BlockHeader parseHeader(ByteString bytes) {

@@ -112,7 +112,7 @@ public final class Certifier {
     public void offerCertificate(long height, Certificate certificate) {
         if (inbox.isExpected(height)) {
             // Caches keep a certificate for thousands of blocks.
-            offeredCertificates.put(height, Certificates.detach(certificate));
+            offeredCertificates.put(height, Certificates.copy(certificate));
             releaseCertifiedBlocks();
         }
     }

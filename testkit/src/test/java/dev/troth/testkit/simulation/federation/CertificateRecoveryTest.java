@@ -1,5 +1,14 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.ledger.archive.ArchivedBlocks;
+import dev.troth.ledger.key.KeyHistory;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.proto.BlockHeader;
+import com.google.protobuf.ByteString;
+import dev.troth.node.history.BlockHistory;
+import dev.troth.core.store.MemoryStateStore;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static dev.troth.ledger.archive.BlockArchive.DIRECTORY_NAME;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofMinutes;
@@ -85,18 +94,18 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         }
     }
 
-    /** Passes while the fault exists. The case that keeps the keys is the control. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void waitsForTheCertificateIfTheKeyOfItsEpochIsDeleted(boolean deletesKeys) {
+    void repairsABlockOfAnEndedKeyEpoch(boolean deletesKeys) throws VerificationException {
         simulation.runFor(ofSeconds(3));
         SimulatedReplica lagging = getReplica(1);
         SimulatedStorage storage = getReplica(0).getMachine().getStorage();
         long intactHeight = participant.getCertifiedHeight();
         long position = getArchiveSize(storage);
         lagging.getMachine().stallThreads("archive"::equals, ofSeconds(60));
-        appendBlocks(1);
+        // The home gets the damaged block's message only after the repair.
+        simulation.getNetwork().setFrameInterceptor((from, to, frame) -> from.getOrganizationId().equals(to.getOrganizationId()) ? List.of(frame) : List.of());
+        call(participant.findLeader(), openRound("round", 1, ofMinutes(30)));
         rotateKeys();
         appendCheckpoint();
 
@@ -105,18 +114,16 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
             if (deletesKeys) {
                 participant.deleteOldestKeys();
             }
+simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
         });
         simulation.runFor(ofSeconds(60));
 
-        assertThat(lagging.getStatus().getCommittedHeight()).isGreaterThan(intactHeight);
-        assertThat(lagging.getStatus().getCertifiedHeight())
-                .isEqualTo(deletesKeys ? intactHeight : participant.getCertifiedHeight());
+assertThat(lagging.getStatus().getCertifiedHeight()).isGreaterThan(intactHeight);
+assertArchivesAreComplete();
     }
 
-    /** Passes while the fault exists: neither replica executes a block below its checkpoint. */
     @Test
-    @Tag("known-issue")
-    void doesNotRepairABlockThatIsDamagedBelowBothCheckpoints() {
+    void repairsABlockThatIsDamagedBelowBothCheckpoints() throws VerificationException {
         simulation.runFor(ofSeconds(3));
         long height = participant.getCertifiedHeight() + 1;
         List<Runnable> faults = new ArrayList<>();
@@ -134,18 +141,13 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         }
         simulation.runFor(ofSeconds(60));
 
-        for (SimulatedReplica replica : participant.getReplicas()) {
-            assertThat(replica.getStatus().getCertifiedHeight()).isGreaterThan(height);
-            assertThat(replica.getStatus().getWaitReason())
-                    .contains("its archive is damaged at height=" + height + ",");
-        }
+assertArchivesAreComplete();
     }
 
-    /** Passes while the fault exists: the headers that wait for a certificate reach no intact block. */
+    /** With 300 blocks, the headers that wait for a certificate reach no intact block. */
     @ParameterizedTest
     @ValueSource(ints = {3, 300})
-    @Tag("known-issue")
-    void waitsForTheCertificateIfOver256BlocksAreDamaged(int blockCount) {
+    void repairsALongRunOfBlocks(int blockCount) throws VerificationException {
         simulation.runFor(ofSeconds(3));
         SimulatedReplica lagging = getReplica(1);
         SimulatedStorage storage = getReplica(0).getMachine().getStorage();
@@ -163,10 +165,28 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         });
         simulation.runFor(ofSeconds(60));
 
-        assertThat(lagging.getStatus().getCommittedHeight()).isGreaterThan(intactHeight);
-        assertThat(lagging.getStatus().getCertifiedHeight())
-                .isEqualTo(blockCount > 256 ? intactHeight : participant.getCertifiedHeight());
+assertThat(lagging.getStatus().getCertifiedHeight()).isGreaterThan(intactHeight);
+assertArchivesAreComplete();
     }
+
+    private void assertArchivesAreComplete() throws VerificationException {
+        assertThat(participant.getReplicas()).allSatisfy(replica -> assertThat(replica.getStatus().getWaitReason()).isEmpty());
+        appendBlocks(1);
+        simulation.runFor(ofSeconds(1));
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            BlockHistory history = replica.getHistory();
+KeyHistory keys = KeyHistory.verify(history.getChainState().getInboxState().getFederation(), participant.getId(), history.getKeyHistory(participant.getId()));
+ByteString previousHash = Hashes.ZERO;
+for (long height = 1; height <= participant.getCertifiedHeight(); height++) {
+ArchivedBlock block = history.readBlock(height);
+BlockHeader header = keys.verifyCertificate(block.getCertificate());
+ArchivedBlocks.verifyContent(block, header);
+assertThat(header.getPreviousHash()).isEqualTo(previousHash);
+previousHash = Hashes.hashHeader(block.getCertificate().getHeader());
+}
+}
+assertThat(home.findLeader().getStatus().getPeers(0).getReceivedCount()).isEqualTo(participant.findLeader().getStatus().getPeers(0).getSentCount());
+}
 
     private void restartWithoutThirdReplica(Runnable damage) {
         getReplica(2).decommission();
