@@ -39,7 +39,7 @@ Cost: whoever holds the expired keys of a majority, and also answers at those me
 
 Test: `ProvisionalTrustTest`, two of whose three cases failed without the fix.
 
-## A majority's expired keys are trusted (partly fixed)
+## A majority's expired keys are trusted
 
 A model that read the code found that this trust can outlast the start. Clock readings are unsigned, so the trusted servers can supply a group time at which
 their certificates are valid. I reproduced it on real processes under libfaketime. A group certified blocks after its first certificates had expired. Two
@@ -55,7 +55,23 @@ block no longer counts toward the majority that makes a replica doubt its clock.
 Tests: `ProvisionalTrustTest.refusesAMajoritysKeysThatExpiredBeforeTheLastBlock` and
 `closesTheConnectionsIfABlockConfirmsTheExpiryDespiteAnEarlyGroupTime` fail without the fix.
 
-**Still open:** a replica that has executed no block from after the expiry, because its disk is empty or it has been down since. It sees what a
-replica with a wrong clock sees in an honest group, and that one must connect. I did not build signed readings. They would stop a holder of TLS keys
-alone, but not one who also has the signing keys that this replica knows, and the released replicas send none.
-`ProvisionalTrustTest.trustsTheHolderOfAMajoritysExpiredKeysAtItsAddresses` is the expected failure.
+## A replica without such a block
+
+A replica whose disk is empty, or that has been down since the expiry, still trusted those servers. By clocks and TLS alone it sees what a replica with a
+wrong clock sees in an honest group. If its own certificate had expired too, it accepted even one expired key, of any organization.
+
+| Option | Result |
+| --- | --- |
+| Never accept a certificate that the local clock finds expired | One wrong clock keeps a restarted group down again |
+| Signed clock readings | The connection carries Raft traffic before the first reading |
+| A stored endorsement of the TLS key by the signing key | Whoever held the TLS key has seen the endorsement |
+| A fresh proof of the signing key, before the connection is accepted | Chosen: signing keys do not depend on any clock |
+
+The replica opens a second connection, selected by ALPN, and sends a nonce. The server signs that and both public TLS keys, so a relay to the true member
+gains nothing. It adds its key history, because an empty disk knows only epoch 0. The exception for a replica's own expired certificate is gone.
+
+Cost: one handshake and one reconnection, only with such a clock. Members of release 0.3.0 give no proof, so beside them the clock must be corrected.
+Whoever also holds a majority of the signing keys that the replica last knew is still trusted. Such a holder can certify any history, so no message can
+tell it from the group.
+
+Tests: `ProvisionalTrustTest.refusesTheHolderOfAMajoritysExpiredTlsKeysAtItsAddresses` and `KeyProofsTest`.

@@ -15,16 +15,38 @@ Two of three disks had lost data, which exceeds the fault model. The simulation 
 hash chain back from its next intact block, or from its chain state, and signs each header that matches. So it signs only what it has certified before, whatever
 the sender claims. The sender then has a certificate, and the next repair request gets the block.
 
-**What remains.** A model that tested the fix on real processes saw no wrong signature, and three cases that are still not repaired. Each takes a dead member and
-damage on both others. No fix was built for them.
-
-| Case | Cause | Recovery | Expected failure |
-| --- | --- | --- | --- |
-| The damaged replica has deleted the key of the block's epoch | It cannot sign, and no format lets a later certificate cover the block | None tried. Deleting its `state` directory stops it too | `waitsForTheCertificateIfTheKeyOfItsEpochIsDeleted` |
-| The block is damaged below both checkpoints | Neither replica executes it | Delete one replica's `state` directory | `doesNotRepairABlockThatIsDamagedBelowBothCheckpoints` |
-| The damaged replica lacks over 256 blocks from that one on | A replica executes at most 256 blocks or 16 MiB ahead of its archive, so the chain has no intact end | Delete its `state` directory | `waitsForTheCertificateIfOver256BlocksAreDamaged` |
-
 **Tests.** The three cases of `CertificateRecoveryTest` time out without the fix. `LinkedHeadersTest` covers forged headers. With the fix on the same
 base, seed 3768 had the same faults, repaired block 59 and passed.
 
 **Cost.** One new field, `TransferResponse.uncertified_headers`, which older releases ignore. A group without a damaged archive never sends it.
+
+## Blocks that signing again did not repair
+
+A model that tested that fix on real processes found three more cases, each with a dead member and damage on both others.
+
+| Case | Cause |
+| --- | --- |
+| The key of the block's epoch is deleted | Nobody can sign |
+| The block is damaged below both checkpoints | Nobody executes it |
+| Over 256 consecutive blocks are damaged | The other replica executes at most 256 ahead, so its chain reaches no intact block |
+
+| Option | Result |
+| --- | --- |
+| Accept a header that is linked to a later certificate, and nothing else | No help in the second case, where the events are lost too |
+| Delete the state and restart automatically | One of the two survivors is down for the whole replay, and its restart needs an operator |
+| Let the pipeline run ahead without limit | Unbounded memory, and only the third case |
+| Store the header without signatures | Every verifier must look ahead, and a receipt cannot |
+| Replay in a scratch store, then sign or link | Chosen |
+
+`BlockRebuilder` collects the inputs from the Raft logs, executes from block 1, and compares the last header with its certified chain. It can then sign a range of any
+length for a replica that waits. After 10 s without progress it stores each block with `Certificate.later_headers`, which `Certificates.verify` follows.
+Audits, backups, bundles and receipts therefore needed no change.
+
+The fold still discards that field, as release 0.3.0 does, so no rule changed. A slice continues to the next signed block instead. My first draft missed
+that a faulty peer could then put invalid `later_headers` on an accepted slice, and so spoil its receipts. They are now removed there too.
+
+The former test of 300 blocks still failed, for two reasons. Requests advanced one height every 250 ms, so the first block's turn came only after 75 s; they now restart
+after a rebuild. And its Raft logs of 16 to 64 entries had discarded the inputs. With the default log it passes. The test now keeps the blocks in the second replica's log.
+
+**Limits.** The replay takes time in proportion to the history, and stops if two states do not fit in the heap. Links grow with the square of a range's length, so one has
+at most 2,048 headers. The last block of an epoch cannot be linked, because only its signatures authorize the next keys. Verifiers of 0.3.0 reject a linked certificate.

@@ -44,10 +44,6 @@ A faulty peer that holds a majority of retired keys, has confirmed no rotation s
 As shown above, no rule prevents that without missing a rollback. Of the two faults that cannot both be
 prevented, this one stops the service and the other gives wrong answers.
 
-Tests: `FaultyPeerTest.haltsASecondHistoryThatRetiredEverySignerOfTheFirst`, `RetiredKeysTest.peerCannotRetractItsConfirmationAfterTheWholeGroupRestarts`,
-`doesNotHaltWhileAPeerOfAnOlderReleaseFollowsTheStream`, which failed without its fix, `haltsASecondHistoryForAPeerOfAnOlderRelease`,
-and for the cost `RetiredKeysTest.haltsForAForgeryOfAPeerThatNeverConfirmedTheRotation`.
-
 ## An older peer never disputed a longer second history
 
 I believed that every rollback was now detected. A model that tested the link fixes restored all replicas from snapshots, cut them off, rotated all three keys, and sent at least as many
@@ -71,4 +67,26 @@ only in answer to a request without a dispute, and the test of a shorter second 
 | Sending that heartbeat to every peer without a confirmed rotation | A receiver of this release would take it for a drained backlog, and forget which routes had stalled |
 
 It costs two heartbeats, one certificate and one archive read for each such subscription, and 2 bytes in each request.
-Test: `RetiredKeysTest.haltsARotatedSecondHistoryBesideAPeerOfAnyRelease`. Its cases with an older peer failed without their fixes.
+
+## One peer suspends its stream, and two halt
+
+The argument under "Cost" shows that a rollback and a forgery look alike. I wrongly concluded that both must halt: the response can be limited to the peer that
+reports it. A faulty peer then only cuts itself off, which it always could.
+
+| Option | Result |
+| --- | --- |
+| Only list the conflict | A second history takes votes and acknowledgements that answer the first one's messages |
+| Suspend both directions | The peer can never receive the rotation, so only an operator could end the suspension |
+| Suspend the incoming stream | Chosen. A correct peer already rejects a second history's slices |
+
+The peer may dispute only at a follower, so replicas forward the certificate to each other, and each checks it against its own log. The evidence is worded so that a member of
+release 0.3.0 does not halt for it. My first version did not store the end of a suspension, and distrusted any confirmation that the log lacked; a confirmation
+of the lost history then prevented the halt. A certificate with a current signer still halts at once.
+
+Cost: a second history that has rotated every key runs on if only one peer saw the lost blocks. It answers its own agents and the other peers until an operator
+acts on the alert. Two faulty peers with the retired keys can still halt an organization.
+
+Releases 0.1.0 and 0.2.0 are now refused as running peers and members, so both mechanisms for them above are deleted.
+
+Tests: `RetiredKeysTest.suspendsTheStreamOfAPeerWithAForgeryUntilItConfirmsTheRotation`, `suspendsTheOnlyPeerOfARotatedSecondHistory` and
+`FaultyPeerTest.haltsASecondHistoryThatRetiredEverySignerOfTheFirst`.

@@ -26,3 +26,5 @@ If the second history has retired every signer of the first, an older peer's equ
 
 Tests: `RetiredKeysTest.haltsASecondHistoryWithAnEqualMessageCount`, whose four cases failed without their fixes, and the expected failure
 `haltsAnEquallyLongRotatedHistoryBesideAnOlderPeerOnlyAtItsNextMessage`.
+
+Peers of releases 0.1.0 and 0.2.0 have since been refused, which removed their case and its test.

@@ -2,6 +2,7 @@
 
 import base64
 import copy
+import hashlib
 import json
 import unittest
 from collections.abc import Iterator
@@ -128,7 +129,9 @@ class KeyHistoryTest(unittest.TestCase):
 
     def sign_header(self, epoch: int, height: int, next_key_set: bytes = b"") -> dict[str, Any]:
         fields: dict[int, int | bytes] = {1: b"f", 2: b"a", 3: epoch, 4: height, 12: next_key_set}
-        header = b"".join(encode_field(number, value) for number, value in fields.items())
+        return self.sign_bytes(b"".join(encode_field(number, value) for number, value in fields.items()))
+
+    def sign_bytes(self, header: bytes) -> dict[str, Any]:
         signatures = [key.sign(b"troth.v1.BlockHeader\0" + header) for key in self.private_keys[:2]]
         return {
             "header": base64.b64encode(header).decode(),
@@ -145,6 +148,21 @@ class KeyHistoryTest(unittest.TestCase):
         ]
         epoch_end = self.sign_header(epoch=0, height=5, next_key_set=encode_field(1, 1) + b"".join(members))
         self.federation.verify_certificate(self.sign_header(epoch=1, height=height), [epoch_end])
+
+    def verify_link(self, header_suffix: bytes, linked_suffix: bytes) -> None:
+        header = encode_field(1, b"f") + encode_field(2, b"a") + encode_field(4, 1)
+        later = header + encode_field(5, hashlib.sha256(b"\x09" + header + linked_suffix).digest())
+        certificate = self.sign_bytes(later)
+        certificate["later_headers"] = [certificate["header"]]
+        certificate["header"] = base64.b64encode(header + header_suffix).decode()
+        self.federation.verify_certificate(certificate, [])
+
+    def test_accepts_only_unbroken_link_within_epoch(self) -> None:
+        self.verify_link(b"", b"")
+        epoch_end = encode_field(12, encode_field(1, 1))
+        for suffixes in ((encode_field(6, 9), b""), (epoch_end, epoch_end)):
+            with self.assertRaisesRegex(VerificationError, "no hash chain"):
+                self.verify_link(*suffixes)
 
     def test_accepts_valid_rotation(self) -> None:
         self.verify_rotation(self.public_keys[2])

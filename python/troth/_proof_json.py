@@ -31,6 +31,10 @@ def get_bytes(parent: JsonObject, name: str) -> bytes:
         raise VerificationError(f"{name} is not base64") from error
 
 
+def get_byte_strings(parent: JsonObject, name: str) -> list[bytes]:
+    return [get_bytes({name: value}, name) for value in _get_field(parent, name, list)]
+
+
 def get_uint(parent: JsonObject, name: str, bit_count: int) -> int:
     value = _get_field(parent, name, int)
     require(0 <= value < 2**bit_count, f"{name}={value} is not an unsigned {bit_count}-bit integer")

@@ -1,5 +1,6 @@
 """The federation file, and the verification of certificates against it (docs/formats.md, "Keys and certificates")."""
 
+import hashlib
 import json
 import os
 import re
@@ -7,11 +8,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ._ed25519 import is_valid_public_key, is_valid_signature
-from ._proof_json import JsonObject, get_bytes, get_object, get_objects, get_string, get_uint, require
+from ._proof_json import JsonObject, get_byte_strings, get_bytes, get_object, get_objects, get_string, get_uint, require
 from ._wire import WireMessage
 from .errors import VerificationError
 
 _SIGNATURE_CONTEXT = b"troth.v1.BlockHeader\0"
+_HEADER_HASH_TAG = b"\x09"
 _MEMBER_ID_PATTERN = re.compile(r"[A-Za-z0-9._-]{1,64}")
 
 
@@ -92,7 +94,7 @@ class Federation:
         expected = (self.id, organization_id, key_set.epoch)
         require(actual == expected, f"(federation_id, organization_id, key_epoch) is {actual}, expected {expected}")
 
-        signed_message = _SIGNATURE_CONTEXT + get_bytes(certificate, "header")
+        signed_message = _SIGNATURE_CONTEXT + _follow_link(certificate)
         member_count = len(key_set.public_keys)
         signer_indexes: set[int] = set()
         for signature in get_objects(certificate, "signatures"):
@@ -140,6 +142,20 @@ class KeyHistory:
         successor.validate(self.key_set.epoch + 1)
         self.former_member_ids = self.former_member_ids.union(self.key_set.member_ids) - set(successor.member_ids)
         self.key_set = successor
+
+
+def _follow_link(certificate: JsonObject) -> bytes:
+    """Returns the header that the signatures must cover."""
+    last_bytes = get_bytes(certificate, "header")
+    for next_bytes in get_byte_strings(certificate, "later_headers"):
+        last, following = WireMessage(last_bytes), WireMessage(next_bytes)
+        is_same_epoch = not last.get_messages(12) and following.get_uint(3) == last.get_uint(3)
+        require(
+            is_same_epoch and following.get_bytes(5) == hashlib.sha256(_HEADER_HASH_TAG + last_bytes).digest(),
+            "later_headers is no hash chain within its key epoch",
+        )
+        last_bytes = next_bytes
+    return last_bytes
 
 
 def _decode_header(certificate: JsonObject) -> BlockHeader:

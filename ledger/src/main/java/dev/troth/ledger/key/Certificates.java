@@ -1,9 +1,9 @@
 package dev.troth.ledger.key;
 
-import dev.troth.ledger.hash.Hashes;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.KeySet;
@@ -86,7 +86,9 @@ public final class Certificates {
     /** Copies a certificate that may alias a whole block, and drops unknown fields, which no signature covers. */
     public static Certificate copy(Certificate certificate) {
         Certificate.Builder copy = copyWithoutLink(certificate).toBuilder();
-        certificate.getLaterHeadersList().forEach(header -> copy.addLaterHeaders(ByteString.copyFrom(header.toByteArray())));
+        certificate
+                .getLaterHeadersList()
+                .forEach(header -> copy.addLaterHeaders(ByteString.copyFrom(header.toByteArray())));
         return copy.build();
     }
 
@@ -104,7 +106,12 @@ public final class Certificates {
 
     /** Returns a certificate for {@code headerBytes} that relies on the signatures of {@code next}, the following block's. */
     public static Certificate linkHeader(ByteString headerBytes, Certificate next) {
-        return Certificate.newBuilder().setHeader(headerBytes).addLaterHeaders(next.getHeader()).addAllLaterHeaders(next.getLaterHeadersList()).addAllSignatures(next.getSignaturesList()).build();
+        return Certificate.newBuilder()
+                .setHeader(headerBytes)
+                .addLaterHeaders(next.getHeader())
+                .addAllLaterHeaders(next.getLaterHeadersList())
+                .addAllSignatures(next.getSignaturesList())
+                .build();
     }
 
     /** Returns the header that the signatures must cover. */
@@ -113,8 +120,11 @@ public final class Certificates {
         BlockHeader last = first;
         for (ByteString bytes : certificate.getLaterHeadersList()) {
             BlockHeader next = Protobufs.parse(BlockHeader.parser(), bytes, "an entry of later_headers");
-            if (last.hasNextKeySet() || next.getKeyEpoch() != first.getKeyEpoch() || !next.getPreviousHash().equals(Hashes.hashHeader(lastBytes))) {
-                throw createFailure(first.getOrganizationId(), first, "later_headers is no hash chain within its key epoch");
+            if (last.hasNextKeySet()
+                    || next.getKeyEpoch() != first.getKeyEpoch()
+                    || !next.getPreviousHash().equals(Hashes.hashHeader(lastBytes))) {
+                throw createFailure(
+                        first.getOrganizationId(), first, "later_headers is no hash chain within its key epoch");
             }
             lastBytes = bytes;
             last = next;

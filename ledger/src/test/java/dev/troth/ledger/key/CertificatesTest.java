@@ -1,6 +1,5 @@
 package dev.troth.ledger.key;
 
-import dev.troth.ledger.hash.Hashes;
 import static dev.troth.ledger.TestOrganization.FEDERATION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.TestOrganization;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.KeySet;
@@ -33,7 +33,8 @@ class CertificatesTest {
         BlockHeader second = createSuccessor(header);
         Certificate linked = Certificates.linkHeader(header.toByteString(), linkToSuccessor(second));
 
-        assertThat(Certificates.verify(FEDERATION_ID, "a", keySet, Certificates.copy(linked))).isEqualTo(header);
+        assertThat(Certificates.verify(FEDERATION_ID, "a", keySet, Certificates.copy(linked)))
+                .isEqualTo(header);
         assertRejected(Certificates.copyWithoutLink(linked), "does not verify");
     }
 
@@ -44,7 +45,11 @@ class CertificatesTest {
 
         assertRejected(linked.toBuilder().setHeader(forged).build(), "no hash chain");
         assertRejected(linkToSuccessor(header.toBuilder().setNextKeySet(keySet).build()), "no hash chain");
-        assertRejected(certificate.toBuilder().addAllLaterHeaders(linked.getLaterHeadersList()).build(), "does not verify");
+        assertRejected(
+                certificate.toBuilder()
+                        .addAllLaterHeaders(linked.getLaterHeadersList())
+                        .build(),
+                "does not verify");
     }
 
     private Certificate linkToSuccessor(BlockHeader first) {
@@ -52,7 +57,10 @@ class CertificatesTest {
     }
 
     private static BlockHeader createSuccessor(BlockHeader previous) {
-        return previous.toBuilder().setHeight(previous.getHeight() + 1).setPreviousHash(Hashes.hashHeader(previous.toByteString())).build();
+        return previous.toBuilder()
+                .setHeight(previous.getHeight() + 1)
+                .setPreviousHash(Hashes.hashHeader(previous.toByteString()))
+                .build();
     }
 
     @Test

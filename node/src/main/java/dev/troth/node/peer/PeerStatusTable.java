@@ -26,6 +26,7 @@ final class PeerStatusTable {
 
     private final PeerContext context;
     private final EvidenceStore evidence;
+    private final StreamSuspensions suspensions;
     /**
      * By peer, the sequence that follows the last message that needs an acknowledgement. Of the messages that precede this
      * process's first block, all but the last are assumed to need one.
@@ -34,9 +35,10 @@ final class PeerStatusTable {
 
     private volatile Observation observation = new Observation(Map.of(), 0);
 
-    PeerStatusTable(PeerContext context, EvidenceStore evidence) {
+    PeerStatusTable(PeerContext context, EvidenceStore evidence, StreamSuspensions suspensions) {
         this.context = context;
         this.evidence = evidence;
+        this.suspensions = suspensions;
     }
 
     /** Replaces all observations, and stores their evidence so that it outlives the leader that found it. */
@@ -94,6 +96,11 @@ final class PeerStatusTable {
     }
 
     private @Nullable PeerStatus findStatus(String organizationId) {
+        if (suspensions.isSuspended(organizationId)) {
+            return PeerStatus.newBuilder()
+                    .setReachability(Reachability.REACHABILITY_UNREACHABLE)
+                    .build();
+        }
         Observation latest = observation;
         boolean expired = context.getEnvironment().getMonotonicNanos() - latest.observedNanos() > EXPIRY_NANOS;
         return expired ? null : latest.statuses().get(organizationId);

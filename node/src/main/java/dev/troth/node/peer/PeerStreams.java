@@ -94,9 +94,9 @@ public final class PeerStreams implements Projection {
         grants = new RelayGrants(context, history, signingKeys, diskExecutor);
         group = new GroupMonitor(context);
         tunnels = new Tunnels(context, links);
-        statuses = new PeerStatusTable(context, evidence);
         var confirmations = new RotationConfirmations(context, history, evidenceDisk, diskExecutor);
-        suspensions = new StreamSuspensions(context, confirmations);
+        suspensions = new StreamSuspensions(evidence, confirmations);
+        statuses = new PeerStatusTable(context, evidence, suspensions);
         rollbackDetector = new RollbackDetector(context, history, evidence, confirmations, suspensions, diskExecutor);
         server = new StreamServer(
                 context,

@@ -73,7 +73,9 @@ final class RecentBatches {
             }
         }
         // Only the archive's reader continues past a linked certificate.
-        return last.block().certificate().getLaterHeadersCount() > 0 ? null : slice.build(last.block().heads(), last.block().certificate(), List.of());
+        return last.block().certificate().getLaterHeadersCount() > 0
+                ? null
+                : slice.build(last.block().heads(), last.block().certificate(), List.of());
     }
 
     private NavigableMap<Long, CachedBatch> getStream(String receiver) {

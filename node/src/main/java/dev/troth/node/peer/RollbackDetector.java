@@ -41,14 +41,10 @@ final class RollbackDetector {
     /** Ends the description of evidence that caused no halt. It is stored, so it must not change. */
     private static final String RETIRED_KEYS_SUFFIX = ", but only retired keys signed it";
 
-    /** Ends the description of evidence that suspends a stream. It is stored too, as are the next two. */
-    private static final String SUSPENSION_SUFFIX =
-            "; its stream is suspended until it accepts the end of that key epoch";
-
-    /** Release 0.3.0 stored such evidence with this suffix, and halts for it. */
+    /** Release 0.3.0 halted for evidence with this suffix, which now suspends a stream. */
     private static final String UNCONFIRMED_ROTATION_SUFFIX = ", and it has not accepted the end of that key epoch";
 
-    /** Ends the description of evidence that caused a halt although its keys are retired. */
+    /** Ends the description of evidence that caused a halt although its keys are retired. It is stored too. */
     private static final String SEVERAL_PEERS_SUFFIX =
             " hold certificates of retired keys that contradict this replica's log";
 
@@ -96,7 +92,8 @@ final class RollbackDetector {
             ConflictEvidence conflict = stored.conflict();
             BlockHeader header = Certificates.getTrustedHeader(conflict.getFirst());
             if (!header.getOrganizationId().equals(context.getOrganizationId())
-                    || conflict.getDescription().endsWith(RETIRED_KEYS_SUFFIX)) {
+                    || (conflict.getDescription().endsWith(RETIRED_KEYS_SUFFIX)
+                            && !StreamSuspensions.isSuspension(conflict))) {
                 continue;
             }
             if (state == null || mayDescendFrom(header, state)) {
@@ -109,7 +106,7 @@ final class RollbackDetector {
 
     /** Continues {@link #checkStoredEvidence} through the blocks that follow the checkpoint. */
     void onCertified(ChainState state, Certificate certificate) {
-        for (StoredConflict stored : unresolvedConflicts) {
+        for (StoredConflict stored : List.copyOf(unresolvedConflicts)) {
             Certificate disputed = stored.conflict().getFirst();
             if (certificate.getHeader().equals(disputed.getHeader())) {
                 unresolvedConflicts.remove(stored);
@@ -124,8 +121,8 @@ final class RollbackDetector {
     private void applyStoredConflict(StoredConflict stored, ChainState state) {
         ConflictEvidence conflict = stored.conflict();
         String description = conflict.getDescription();
-        if (description.endsWith(SUSPENSION_SUFFIX) || description.endsWith(UNCONFIRMED_ROTATION_SUFFIX)) {
-            suspensions.suspendStream(stored.peerId(), conflict);
+        if (StreamSuspensions.isSuspension(conflict) || description.endsWith(UNCONFIRMED_ROTATION_SUFFIX)) {
+            suspensions.restoreSuspension(stored.peerId(), conflict);
         } else if (description.endsWith(SEVERAL_PEERS_SUFFIX)
                 || hasCurrentSigner(conflict.getFirst(), state.getKeySet())) {
             haltReplica(conflict);
@@ -139,7 +136,9 @@ final class RollbackDetector {
         }
         diskExecutor.execute(() -> {
             try {
-                List<String> peerIds = suspensions.resumeConfirmedStreams();
+                suspensions.resumeConfirmedStreams();
+                List<String> peerIds =
+                        List.copyOf(suspensions.getConflictsByPeer().keySet());
                 if (peerIds.size() > 1) {
                     ConflictEvidence conflict = Objects.requireNonNull(
                             suspensions.getConflictsByPeer().get(peerIds.getLast()));
@@ -202,10 +201,9 @@ final class RollbackDetector {
                     peerId,
                     conflict.setDescription(description + RETIRED_KEYS_SUFFIX).build());
         } else if (!suspensions.isSuspended(peerId)) {
-            ConflictEvidence cause =
-                    conflict.setDescription(description + SUSPENSION_SUFFIX).build();
-            evidence.addWithoutLimit(peerId, cause);
-            suspensions.suspendStream(peerId, cause);
+            suspensions.suspendStream(
+                    peerId,
+                    conflict.setDescription(description + RETIRED_KEYS_SUFFIX).build());
         }
     }
 

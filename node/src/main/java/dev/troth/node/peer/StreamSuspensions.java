@@ -2,15 +2,11 @@ package dev.troth.node.peer;
 
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ConflictEvidence;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BinaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The peers whose streams this organization does not receive, because each holds a certificate of retired keys that
@@ -18,14 +14,16 @@ import org.slf4j.LoggerFactory;
  * for the first. Thread-safe, except where noted.
  */
 final class StreamSuspensions {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StreamSuspensions.class);
+    // These start stored descriptions, so they must not change.
+    private static final String SUSPENDED_PREFIX = "its stream is suspended: ";
+    private static final String RESUMED_PREFIX = "its stream is resumed: ";
 
-    private final PeerContext context;
+    private final EvidenceStore evidence;
     private final RotationConfirmations confirmations;
     private final Map<String, ConflictEvidence> conflictsByPeer = new ConcurrentSkipListMap<>();
 
-    StreamSuspensions(PeerContext context, RotationConfirmations confirmations) {
-        this.context = context;
+    StreamSuspensions(EvidenceStore evidence, RotationConfirmations confirmations) {
+        this.evidence = evidence;
         this.confirmations = confirmations;
     }
 
@@ -37,30 +35,41 @@ final class StreamSuspensions {
         return Collections.unmodifiableMap(conflictsByPeer);
     }
 
-    void suspendStream(String peerId, ConflictEvidence conflict) {
-        conflictsByPeer.merge(
-                peerId, conflict, BinaryOperator.maxBy(Comparator.comparingLong(StreamSuspensions::getEpoch)));
+    static boolean isSuspension(ConflictEvidence conflict) {
+        return conflict.getDescription().startsWith(SUSPENDED_PREFIX);
     }
 
-    /**
-     * Resumes the stream of each peer that has confirmed the end of the disputed epoch. Returns the peers that certainly have
-     * not, which a replica cannot tell while it executes old blocks again. Call it on the disk executor.
-     */
-    List<String> resumeConfirmedStreams() {
-        List<String> unconfirmedIds = new ArrayList<>();
+    void suspendStream(String peerId, ConflictEvidence conflict) {
+        storeConflict(peerId, conflict, SUSPENDED_PREFIX);
+        conflictsByPeer.put(peerId, conflict);
+    }
+
+    /** Applies a stored suspension, unless its end is stored too. */
+    void restoreSuspension(String peerId, ConflictEvidence conflict) {
+        boolean hasEnded = evidence.listConflicts().stream()
+                .anyMatch(stored -> stored.peerId().equals(peerId)
+                        && stored.conflict().getDescription().startsWith(RESUMED_PREFIX)
+                        && getEpoch(stored.conflict()) >= getEpoch(conflict));
+        if (!hasEnded) {
+            conflictsByPeer.merge(
+                    peerId, conflict, BinaryOperator.maxBy(Comparator.comparingLong(StreamSuspensions::getEpoch)));
+        }
+    }
+
+    /** Resumes the stream of each peer that has confirmed the end of the disputed epoch. Call it on the disk executor. */
+    void resumeConfirmedStreams() {
         conflictsByPeer.forEach((peerId, conflict) -> {
-            long epoch = getEpoch(conflict);
-            int confirmedCount = confirmations.countConfirmedEpochs(peerId);
-            boolean isConfirmationAhead =
-                    confirmedCount == 0 && confirmations.getRotations().containsFingerprints(peerId);
-            if (epoch < confirmedCount) {
+            if (getEpoch(conflict) < confirmations.countConfirmedEpochs(peerId)) {
+                storeConflict(peerId, conflict, RESUMED_PREFIX);
                 conflictsByPeer.remove(peerId, conflict);
-                LOGGER.info("Resumed the stream from {}, which has accepted the end of key epoch {}", peerId, epoch);
-            } else if (!isConfirmationAhead && epoch < context.getKeySet().getEpoch()) {
-                unconfirmedIds.add(peerId);
             }
         });
-        return unconfirmedIds;
+    }
+
+    private void storeConflict(String peerId, ConflictEvidence conflict, String prefix) {
+        String description = prefix + conflict.getDescription().replace(SUSPENDED_PREFIX, "");
+        evidence.addWithoutLimit(
+                peerId, conflict.toBuilder().setDescription(description).build());
     }
 
     private static long getEpoch(ConflictEvidence conflict) {

@@ -1,10 +1,10 @@
 package dev.troth.node.process;
 
-import com.google.common.io.MoreFiles;
-import dev.troth.core.store.StateStore;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
+import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.runtime.Environment;
@@ -132,7 +132,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public synchronized RocksStateStore openStateStore() {
         if (stateStore == null) {
- deleteScratchDirectory();
+            deleteScratchDirectory();
             stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
         }
         return stateStore;

@@ -1,6 +1,5 @@
 package dev.troth.node.replica;
 
-import dev.troth.node.replica.archive.BlockRebuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
@@ -33,6 +32,7 @@ import dev.troth.node.replica.admin.TokenLookup;
 import dev.troth.node.replica.archive.ArchiveRepair;
 import dev.troth.node.replica.archive.ArchiveScrubber;
 import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.replica.archive.BlockRebuilder;
 import dev.troth.node.replica.archive.BlockTransferClient;
 import dev.troth.node.replica.archive.BlockTransferServer;
 import dev.troth.node.replica.archive.CertificateFetcher;
@@ -144,7 +144,13 @@ public final class Replica implements ReplicaService {
         scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair, log);
         history = new ArchivedHistory(
                 archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
-        rebuilder = new BlockRebuilder(environment, history, repair, log, transfers, new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
+        rebuilder = new BlockRebuilder(
+                environment,
+                history,
+                repair,
+                log,
+                transfers,
+                new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
         checkpoints = new CheckpointWriter(stages, store, history);
         peers = new PeerStreams(
                 environment,
@@ -500,11 +506,14 @@ public final class Replica implements ReplicaService {
     private void onTransferResponse(TransferResponse response) {
         switch (response.getRequest().getPurpose()) {
             case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
-            case TRANSFER_PURPOSE_EXECUTE -> {pipeline.onFetchResponse(response);
-rebuilder.onFetchResponse(response);}
+            case TRANSFER_PURPOSE_EXECUTE -> {
+                pipeline.onFetchResponse(response);
+                rebuilder.onFetchResponse(response);
+            }
             case TRANSFER_PURPOSE_REPAIR -> {
                 repair.onResponse(response);
-                new CertificateRecovery(history, rebuilder, certifier, config.getInitialKeySet()).onRepairResponse(response);
+                new CertificateRecovery(history, rebuilder, certifier, config.getInitialKeySet())
+                        .onRepairResponse(response);
             }
             case TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> {}
         }

@@ -1,11 +1,11 @@
 package dev.troth.node.tls;
 
-import dev.troth.ledger.key.ReplicaName;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.key.ReplicaName;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.KeyProof;

@@ -1,8 +1,8 @@
 package dev.troth.node.tls;
 
-import dev.troth.ledger.key.ReplicaName;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.ReplicaName;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;

@@ -3,8 +3,8 @@ package dev.troth.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.troth.node.runtime.Connection;
 import dev.troth.ledger.key.ReplicaName;
+import dev.troth.node.runtime.Connection;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;

@@ -1,10 +1,10 @@
 package dev.troth.node.tls;
 
-import dev.troth.ledger.key.ReplicaName;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.ReplicaName;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -354,7 +354,8 @@ class FaultyPeerTest {
     }
 
     private StreamRequest.Builder createRequest() {
-        return StreamRequest.newBuilder().setDisputesInvalidSlices(true)
+        return StreamRequest.newBuilder()
+                .setDisputesInvalidSlices(true)
                 .setSender(sender.id)
                 .setReceiver(receiver.id)
                 .setWindowBytes(1 << 20);

@@ -1,6 +1,5 @@
 package dev.troth.testkit.peer;
 
-import dev.troth.proto.Reachability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.StreamRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;

@@ -1,6 +1,5 @@
 package dev.troth.testkit.replication;
 
-import dev.troth.proto.ReplicaRole;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMessages;
 import dev.troth.proto.RaftReplicaState;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.StateProbe;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -202,7 +202,8 @@ class SecondHistoryTest {
         rewriteAnswers(group, state -> state.clearLastLogHeight().clearNewMachine());
         group.getMembers().forEach(TestReplica::start);
         group.runFor(ofSeconds(10));
-        assertThat(group.getMembers()).allMatch(member -> member.getStatus().role() == ReplicaRole.REPLICA_ROLE_RECOVERING);
+        assertThat(group.getMembers())
+                .allMatch(member -> member.getStatus().role() == ReplicaRole.REPLICA_ROLE_RECOVERING);
 
         group.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
         group.waitUntilCommitting(group.getMembers());

@@ -54,8 +54,13 @@ public final class ArchiveRepair {
 
     /** {@code onFailure} runs whenever every connected replica has lacked a damaged block. */
     public void start(Runnable onFailure) {
-failureListener = onFailure;
+        failureListener = onFailure;
         executor.repeat(RETRY_INTERVAL, this::continueRepair);
+    }
+
+    /** Makes the next request ask for the first damaged block. Thread-safe. */
+    void restartRequests() {
+        executor.execute(() -> requestedHeight = 0);
     }
 
     /** Returns how many blocks are known to be damaged. Thread-safe. */
@@ -68,9 +73,10 @@ failureListener = onFailure;
         return archive.findFirstUnrepairedHeight();
     }
 
-    @Nullable HeightRange findFirstDamagedRange() {
-return archive.findDamagedRange(1);
-}
+    @Nullable
+    HeightRange findFirstDamagedRange() {
+        return archive.findDamagedRange(1);
+    }
 
     /** Returns the archived block, or null if it is damaged, in which case its repair starts. Thread-safe. */
     @Nullable
@@ -184,8 +190,8 @@ return archive.findDamagedRange(1);
     private void requestRepair() {
         boolean hasAskedAll = emptyResponseCount >= transfers.getReplicaCount();
         if (hasAskedAll && emptyResponseCount > 0) {
-failureListener.run();
-}
+            failureListener.run();
+        }
         HeightRange range = archive.findDamagedRange(hasAskedAll ? requestedHeight + 1 : requestedHeight);
         if (range == null) {
             range = archive.findDamagedRange(1);

@@ -1,6 +1,5 @@
 package dev.troth.node.replica.archive;
 
-import dev.troth.proto.BlockHeader;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.archive.BlockArchive;
@@ -9,6 +8,7 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
@@ -172,13 +172,15 @@ public final class ArchivedHistory implements BlockHistory {
         return repair.readOrReport(height);
     }
 
-    @Nullable BlockHeader findHeader(long height) {
+    @Nullable
+    BlockHeader findHeader(long height) {
         ArchivedBlock block = findBlock(height);
         return block == null ? null : Certificates.getTrustedHeader(block.getCertificate());
     }
 
     /** Returns the hash of the certified header at {@code height} without reading that block, or null. */
-    @Nullable ByteString findHeaderHash(long height) {
+    @Nullable
+    ByteString findHeaderHash(long height) {
         ChainState state = chainState;
         if (state != null && height == state.getHeight()) {
             return state.getHeaderHash();

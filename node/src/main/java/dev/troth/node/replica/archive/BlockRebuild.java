@@ -1,22 +1,23 @@
 package dev.troth.node.replica.archive;
 
-import dev.troth.ledger.archive.HeightRange;
-import dev.troth.core.block.Checkpoint;
-import dev.troth.core.block.BlockExecutor;
-import java.util.Queue;
-import dev.troth.core.store.StateStore;
-import dev.troth.core.block.SealedBlock;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.NavigableMap;
-import java.util.ArrayDeque;
-import dev.troth.ledger.hash.Hashes;
-import dev.troth.proto.Certificate;
-import dev.troth.proto.ArchivedBlock;
-import java.util.TreeMap;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.Checkpoint;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.archive.HeightRange;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+
 /** One execution of the history from block 1, in a scratch store, that computes a range of damaged blocks from their inputs. */
 final class BlockRebuild {
     /** Of the inputs that wait for execution, and of the rebuilt blocks. */
@@ -101,9 +102,11 @@ final class BlockRebuild {
     private void retainBlock(SealedBlock sealed) {
         headerHashes.put(sealed.getHeight(), Hashes.hashHeader(sealed.getHeaderBytes()));
         while (blockBytes > MAX_RETAINED_BYTES) {
-            blockBytes -= Objects.requireNonNull(blocks.pollFirstEntry()).getValue().getSerializedSize();
+            blockBytes -=
+                    Objects.requireNonNull(blocks.pollFirstEntry()).getValue().getSerializedSize();
         }
-        ArchivedBlock block = sealed.toArchived(Certificate.newBuilder().setHeader(sealed.getHeaderBytes()).build());
+        ArchivedBlock block = sealed.toArchived(
+                Certificate.newBuilder().setHeader(sealed.getHeaderBytes()).build());
         blocks.put(sealed.getHeight(), block);
         blockBytes += block.getSerializedSize();
     }

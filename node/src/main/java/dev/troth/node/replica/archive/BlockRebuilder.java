@@ -1,27 +1,28 @@
 package dev.troth.node.replica.archive;
 
 import com.google.common.base.Suppliers;
-import dev.troth.proto.TransferPurpose;
-import dev.troth.ledger.archive.HeightRange;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.troth.proto.TransferResponse;
-import dev.troth.node.replication.ReplicatedLog;
-import dev.troth.core.block.BlockExecutor;
-import dev.troth.core.store.StateStore;
-import dev.troth.core.block.SealedBlock;
-import dev.troth.ledger.key.Certificates;
-import org.slf4j.Logger;
-import dev.troth.node.runtime.Environment;
-import org.slf4j.LoggerFactory;
-import dev.troth.node.runtime.SerialExecutor;
-import dev.troth.proto.Certificate;
-import dev.troth.proto.ArchivedBlock;
-import java.util.function.Supplier;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.archive.HeightRange;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.TransferPurpose;
+import dev.troth.proto.TransferResponse;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Repairs the blocks that no replica has intact, from the inputs in a Raft log. {@link CertificateRecovery} signs their headers
  * for a replica that waits for them. A block that gets no new certificate that way is linked to the next block's.
@@ -29,6 +30,7 @@ import java.util.List;
 public final class BlockRebuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockRebuilder.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+    private static final Duration SIGNING_INTERVAL = Duration.ofSeconds(1);
 
     /** A replica with an intact copy may be restarting. */
     private static final Duration START_DELAY = Duration.ofSeconds(30);
@@ -54,7 +56,13 @@ public final class BlockRebuilder {
     private volatile @Nullable BlockRebuild verified;
 
     /** {@code maxChargedBytes} limits the memory of the replica's state and the scratch state together. */
-    public BlockRebuilder(Environment environment, ArchivedHistory history, ArchiveRepair repair, ReplicatedLog log, BlockTransferClient transfers, long maxChargedBytes) {
+    public BlockRebuilder(
+            Environment environment,
+            ArchivedHistory history,
+            ArchiveRepair repair,
+            ReplicatedLog log,
+            BlockTransferClient transfers,
+            long maxChargedBytes) {
         this.environment = environment;
         this.history = history;
         this.repair = repair;
@@ -72,7 +80,8 @@ public final class BlockRebuilder {
     public void onRepairFailed() {
         HeightRange range = repair.findFirstDamagedRange();
         if (range != null && range.firstHeight() <= history.getCertifiedHeight() && !active.getAndSet(true)) {
-            var rebuild = new BlockRebuild(new HeightRange(range.firstHeight(), Math.min(range.lastHeight(), history.getCertifiedHeight())));
+            var rebuild = new BlockRebuild(
+                    new HeightRange(range.firstHeight(), Math.min(range.lastHeight(), history.getCertifiedHeight())));
             current = rebuild;
             executor.get().execute(() -> readLoggedInputs(rebuild));
             executor.get().schedule(START_DELAY, () -> startExecution(rebuild));
@@ -100,7 +109,8 @@ public final class BlockRebuilder {
     }
 
     private void readLoggedInputs(BlockRebuild rebuild) {
-        while (rebuild.needsInputs() && rebuild.getNextInputHeight() <= log.getStatus().committedHeight()) {
+        while (rebuild.needsInputs()
+                && rebuild.getNextInputHeight() <= log.getStatus().committedHeight()) {
             ByteString bytes = log.readBlock(rebuild.getNextInputHeight());
             if (bytes == null) {
                 return;
@@ -114,7 +124,10 @@ public final class BlockRebuilder {
         readLoggedInputs(rebuild);
         if (rebuild.needsInputs()) {
             long height = rebuild.getNextInputHeight();
-            transfers.request(TransferPurpose.TRANSFER_PURPOSE_EXECUTE, height, Math.clamp(rebuild.getRange().lastHeight() - height + 1, 1, Integer.MAX_VALUE));
+            transfers.request(
+                    TransferPurpose.TRANSFER_PURPOSE_EXECUTE,
+                    height,
+                    Math.clamp(rebuild.getRange().lastHeight() - height + 1, 1, Integer.MAX_VALUE));
         }
         return !rebuild.needsInputs();
     }
@@ -127,7 +140,10 @@ public final class BlockRebuilder {
         } else if (!collectInputs(rebuild)) {
             executor.get().schedule(RETRY_INTERVAL, () -> startExecution(rebuild));
         } else {
-            LOGGER.warn("Executing the history to rebuild blocks that no replica has: first_height={} last_height={}", range.firstHeight(), range.lastHeight());
+            LOGGER.warn(
+                    "Executing the history to rebuild blocks that no replica has: first_height={} last_height={}",
+                    range.firstHeight(),
+                    range.lastHeight());
             StateStore store = environment.createScratchStore();
             continueExecution(rebuild, BlockExecutor.load(store), store);
         }
@@ -148,7 +164,9 @@ public final class BlockRebuilder {
             executor.get().schedule(RETRY_INTERVAL, () -> continueExecution(rebuild, blockExecutor, store));
         } else if (sealed.getOutput().chargedBytes() + liveChargedBytes > maxChargedBytes) {
             environment.deleteScratchStore(store);
-            LOGGER.error("Cannot rebuild the block at height={}: the heap does not hold a second state", rebuild.getRange().firstHeight());
+            LOGGER.error(
+                    "Cannot rebuild the block at height={}: the heap does not hold a second state",
+                    rebuild.getRange().firstHeight());
             endRebuild();
         } else {
             executor.get().execute(() -> continueExecution(rebuild, blockExecutor, store));
@@ -159,20 +177,27 @@ public final class BlockRebuilder {
         long height = rebuild.getRange().lastHeight();
         if (Objects.equals(rebuild.findHeaderHash(height), history.findHeaderHash(height))) {
             verified = rebuild;
-            linkOnceRepairStops(rebuild, -1);
+            linkOnceRepairStops(rebuild, -1, Duration.ZERO);
         } else {
             LOGGER.error("The rebuilt header at height={} is not linked to the certified history", height);
             endRebuild();
         }
     }
 
-    private void linkOnceRepairStops(BlockRebuild rebuild, int previousDamagedCount) {
+    private void linkOnceRepairStops(BlockRebuild rebuild, int previousDamagedCount, Duration previousStall) {
         int damagedCount = repair.getDamagedCount();
-        if (damagedCount == previousDamagedCount) {
-            rebuild.getBlocks().descendingMap().entrySet().removeIf(entry -> linkBlock(entry.getKey(), entry.getValue()));
+        Duration stall = damagedCount == previousDamagedCount ? previousStall.plus(SIGNING_INTERVAL) : Duration.ZERO;
+        if (stall.compareTo(LINK_DELAY) < 0) {
+            // The other replica needs the signature of the first damaged block before any other.
+            repair.restartRequests();
+        } else {
+            rebuild.getBlocks()
+                    .descendingMap()
+                    .entrySet()
+                    .removeIf(entry -> linkBlock(entry.getKey(), entry.getValue()));
         }
         if (isNeeded(rebuild) && !rebuild.getBlocks().isEmpty()) {
-            executor.get().schedule(LINK_DELAY, () -> linkOnceRepairStops(rebuild, damagedCount));
+            executor.get().schedule(SIGNING_INTERVAL, () -> linkOnceRepairStops(rebuild, damagedCount, stall));
         } else {
             endRebuild();
         }
@@ -190,13 +215,16 @@ public final class BlockRebuilder {
             return false;
         }
         Certificate linked = Certificates.linkHeader(block.getCertificate().getHeader(), next.getCertificate());
-        repair.repairRun(height, List.of(block.toBuilder().setCertificate(linked).build()), "its execution");
+        repair.repairRun(
+                height, List.of(block.toBuilder().setCertificate(linked).build()), "its execution");
         return true;
     }
 
     private boolean isNeeded(BlockRebuild rebuild) {
         HeightRange damaged = repair.findFirstDamagedRange();
-        return damaged != null && damaged.firstHeight() >= rebuild.getRange().firstHeight() && damaged.firstHeight() <= rebuild.getRange().lastHeight();
+        return damaged != null
+                && damaged.firstHeight() >= rebuild.getRange().firstHeight()
+                && damaged.firstHeight() <= rebuild.getRange().lastHeight();
     }
 
     private void endRebuild() {

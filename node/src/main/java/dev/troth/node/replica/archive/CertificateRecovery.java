@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.hash.Hashes;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.node.replica.certification.Certifier;
-import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.TransferResponse;
@@ -17,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Signs the headers of damaged blocks again, for a replica that has executed them and finds no certificate. A replica never
  * executes a block below its checkpoint, so each would otherwise wait for the other. Thread-safe; it blocks on the disk.
  */
-public record CertificateRecovery(ArchivedHistory history, BlockRebuilder rebuilder, Certifier certifier, KeySet initialKeySet) {
+public record CertificateRecovery(
+        ArchivedHistory history, BlockRebuilder rebuilder, Certifier certifier, KeySet initialKeySet) {
     /** Signs only the headers that the hash chain links to this replica's certified history. */
     public void onRepairResponse(TransferResponse response) {
         ChainState state = history.getChainState();

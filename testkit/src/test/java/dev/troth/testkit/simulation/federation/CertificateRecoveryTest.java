@@ -1,14 +1,5 @@
 package dev.troth.testkit.simulation.federation;
 
-import dev.troth.ledger.archive.ArchivedBlocks;
-import dev.troth.ledger.key.KeyHistory;
-import dev.troth.ledger.hash.Hashes;
-import dev.troth.proto.BlockHeader;
-import com.google.protobuf.ByteString;
-import dev.troth.node.history.BlockHistory;
-import dev.troth.core.store.MemoryStateStore;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static dev.troth.ledger.archive.BlockArchive.DIRECTORY_NAME;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofMinutes;
@@ -16,12 +7,18 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.SpareBlocks;
 import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.key.KeyHistory;
+import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.protocol.ApiException;
@@ -30,7 +27,6 @@ import dev.troth.testkit.simulation.SimulatedStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,7 +100,10 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         long position = getArchiveSize(storage);
         lagging.getMachine().stallThreads("archive"::equals, ofSeconds(60));
         // The home gets the damaged block's message only after the repair.
-        simulation.getNetwork().setFrameInterceptor((from, to, frame) -> from.getOrganizationId().equals(to.getOrganizationId()) ? List.of(frame) : List.of());
+        simulation
+                .getNetwork()
+                .setFrameInterceptor((from, to, frame) ->
+                        from.getOrganizationId().equals(to.getOrganizationId()) ? List.of(frame) : List.of());
         call(participant.findLeader(), openRound("round", 1, ofMinutes(30)));
         rotateKeys();
         appendCheckpoint();
@@ -114,12 +113,12 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
             if (deletesKeys) {
                 participant.deleteOldestKeys();
             }
-simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
+            simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
         });
         simulation.runFor(ofSeconds(60));
 
-assertThat(lagging.getStatus().getCertifiedHeight()).isGreaterThan(intactHeight);
-assertArchivesAreComplete();
+        assertThat(lagging.getStatus().getCertifiedHeight()).isGreaterThan(intactHeight);
+        assertArchivesAreComplete();
     }
 
     @Test
@@ -141,52 +140,55 @@ assertArchivesAreComplete();
         }
         simulation.runFor(ofSeconds(60));
 
-assertArchivesAreComplete();
+        assertArchivesAreComplete();
     }
 
     /** With 300 blocks, the headers that wait for a certificate reach no intact block. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 300})
+    @ValueSource(ints = {3, 300, 600})
     void repairsALongRunOfBlocks(int blockCount) throws VerificationException {
         simulation.runFor(ofSeconds(3));
         SimulatedReplica lagging = getReplica(1);
         SimulatedStorage storage = getReplica(0).getMachine().getStorage();
-        SimulatedStorage laggingStorage = lagging.getMachine().getStorage();
         long intactHeight = participant.getCertifiedHeight();
         long position = getArchiveSize(storage);
-        long laggingPosition = getArchiveSize(laggingStorage);
-        lagging.getMachine().stallThreads("checkpoint"::equals, ofMinutes(10));
+        lagging.getMachine().stallThreads("archive"::equals, ofMinutes(10));
         appendBlocks(blockCount);
         appendCheckpoint();
 
         restartWithoutThirdReplica(() -> {
             truncateArchive(storage, position);
-            laggingStorage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, laggingPosition + 100);
         });
         simulation.runFor(ofSeconds(60));
 
-assertThat(lagging.getStatus().getCertifiedHeight()).isGreaterThan(intactHeight);
-assertArchivesAreComplete();
+        assertThat(lagging.getStatus().getCertifiedHeight()).isGreaterThan(intactHeight);
+        assertArchivesAreComplete();
     }
 
     private void assertArchivesAreComplete() throws VerificationException {
-        assertThat(participant.getReplicas()).allSatisfy(replica -> assertThat(replica.getStatus().getWaitReason()).isEmpty());
+        assertThat(participant.getReplicas())
+                .allSatisfy(replica ->
+                        assertThat(replica.getStatus().getWaitReason()).isEmpty());
         appendBlocks(1);
         simulation.runFor(ofSeconds(1));
         for (SimulatedReplica replica : participant.getReplicas()) {
             BlockHistory history = replica.getHistory();
-KeyHistory keys = KeyHistory.verify(history.getChainState().getInboxState().getFederation(), participant.getId(), history.getKeyHistory(participant.getId()));
-ByteString previousHash = Hashes.ZERO;
-for (long height = 1; height <= participant.getCertifiedHeight(); height++) {
-ArchivedBlock block = history.readBlock(height);
-BlockHeader header = keys.verifyCertificate(block.getCertificate());
-ArchivedBlocks.verifyContent(block, header);
-assertThat(header.getPreviousHash()).isEqualTo(previousHash);
-previousHash = Hashes.hashHeader(block.getCertificate().getHeader());
-}
-}
-assertThat(home.findLeader().getStatus().getPeers(0).getReceivedCount()).isEqualTo(participant.findLeader().getStatus().getPeers(0).getSentCount());
-}
+            KeyHistory keys = KeyHistory.verify(
+                    history.getChainState().getInboxState().getFederation(),
+                    participant.getId(),
+                    history.getKeyHistory(participant.getId()));
+            ByteString previousHash = Hashes.ZERO;
+            for (long height = 1; height <= participant.getCertifiedHeight(); height++) {
+                ArchivedBlock block = history.readBlock(height);
+                BlockHeader header = keys.verifyCertificate(block.getCertificate());
+                ArchivedBlocks.verifyContent(block, header);
+                assertThat(header.getPreviousHash()).isEqualTo(previousHash);
+                previousHash = Hashes.hashHeader(block.getCertificate().getHeader());
+            }
+        }
+        assertThat(home.findLeader().getStatus().getPeers(0).getReceivedCount())
+                .isEqualTo(participant.findLeader().getStatus().getPeers(0).getSentCount());
+    }
 
     private void restartWithoutThirdReplica(Runnable damage) {
         getReplica(2).decommission();

@@ -1,15 +1,17 @@
 package dev.troth.testkit.simulation.federation;
 
-import dev.troth.proto.MemberStatus;
-import dev.troth.proto.GroupReport;
-import dev.troth.node.group.GroupChannel;
 import static java.time.Duration.ofSeconds;
-import dev.troth.testkit.simulation.SimulatedMachine;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.proto.GroupReport;
+import dev.troth.proto.MemberStatus;
+import dev.troth.testkit.simulation.SimulatedMachine;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class UnsupportedMemberTest extends TwoOrganizationScenario {
     @ParameterizedTest
     @ValueSource(strings = {"", "0.2.0"})
@@ -20,7 +22,9 @@ class UnsupportedMemberTest extends TwoOrganizationScenario {
         simulation.runFor(ofSeconds(20));
         call(participant.findLeader(), putResource("plant-2"));
         assertThat(follower.getStatus().getReady()).isFalse();
-        assertThat(participant.findLeader().getStatus().getMembersList()).filteredOn(MemberStatus::getReporting).hasSize(2);
+        assertThat(participant.findLeader().getStatus().getMembersList())
+                .filteredOn(MemberStatus::getReporting)
+                .hasSize(2);
 
         restartAsRelease(follower, "0.3.0");
         waitUntilReady(participant);
@@ -29,9 +33,12 @@ class UnsupportedMemberTest extends TwoOrganizationScenario {
     private void restartAsRelease(SimulatedReplica replica, String release) {
         Runnable restart = replica.beginOutage(SimulatedMachine::crash);
         ByteString prefix = ByteString.copyFrom(new byte[] {(byte) GroupChannel.PEER_STATUS.getCode()});
-        ByteString report = prefix.concat(GroupReport.newBuilder().setRelease(release).build().toByteString());
+        ByteString report = prefix.concat(
+                GroupReport.newBuilder().setRelease(release).build().toByteString());
         simulation.getNetwork().setFrameInterceptor((from, to, frame) -> {
-            boolean isReport = from.equals(replica.getMachine()) && to.getOrganizationId().equals(participant.getId()) && frame.startsWith(prefix);
+            boolean isReport = from.equals(replica.getMachine())
+                    && to.getOrganizationId().equals(participant.getId())
+                    && frame.startsWith(prefix);
             return List.of(isReport ? report : frame);
         });
         restart.run();
