@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -15,6 +16,13 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class ReleasedOutputTest {
     private static final int SEED_COUNT = 150;
+
+    /** The workloads reach no overload limit, so the checksums alone miss some features. */
+    @ParameterizedTest
+    @CsvSource({"VERSION_1, 0", "VERSION_2, 19", "VERSION_3, 48"})
+    void keepsTheFeaturesOfTheRelease(Rules rules, int featureCount) {
+        assertThat(Feature.values()).filteredOn(rules::has).hasSize(featureCount);
+    }
 
     @Test
     void matchesOnContendedTraffic() {
