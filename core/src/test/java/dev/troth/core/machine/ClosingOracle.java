@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Promises.filter;
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
@@ -11,6 +12,8 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.machine.ProbeOracle.BlockState;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.EscrowEvent;
@@ -66,7 +69,7 @@ final class ClosingOracle {
     private boolean isGraceElapsed;
     private boolean isParked;
 
-    ClosingOracle(TestFederation federation, String roundId) {
+    private ClosingOracle(TestFederation federation, String roundId) {
         this.federation = federation;
         this.roundId = roundId;
         home = federation.getOwner(roundId);
@@ -84,7 +87,19 @@ final class ClosingOracle {
         limitMillis = Math.min(decideByMillis, deliveryLimitMillis);
     }
 
-    void checkClosing(List<BlockState> homeBlocks) {
+    static void checkRounds(TestFederation federation, TestOrganization home) {
+        List<BlockState> homeBlocks = ProbeOracle.listBlockStates(home);
+        for (Event event : filter(home.events, logged -> logged.getRound().hasOpened())) {
+            if (Rules.decode(event.getRound().getOpened().getRulesVersion()).has(Feature.GRANT_CLOSING)) {
+                new ClosingOracle(federation, event.getActorId()).checkClosing(homeBlocks);
+            }
+        }
+    }
+
+    private void checkClosing(List<BlockState> homeBlocks) {
+        assertThat(events)
+                .as("events of %s", roundId)
+                .anyMatch(event -> event.getRound().hasDecided());
         Deque<Event> remaining = new ArrayDeque<>(events);
         for (BlockState block : homeBlocks.subList((int) events.getFirst().getHeight() - 1, homeBlocks.size())) {
             while (remaining.getFirst().getHeight() == block.height()) {

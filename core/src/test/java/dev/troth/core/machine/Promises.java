@@ -53,21 +53,17 @@ final class Promises {
     /** Requires a federation of correct organizations in which every partition has healed. */
     static void checkAll(TestFederation federation) throws VerificationException {
         assertThat(federation.isQuiescent()).as("quiescent").isTrue();
+        federation.getOrganizations().forEach(home -> ClosingOracle.checkRounds(federation, home));
         assertThat(checkHistory(federation, UnaryOperator.identity()).violations())
                 .isEmpty();
         for (TestOrganization organization : federation.getOrganizations()) {
             assertThat(organization.listInvalidMessageReasons()).isEmpty();
             EscrowOracle.checkResources(organization);
             checkNothingIsHeld(organization);
-            List<ProbeOracle.BlockState> blockStates = ProbeOracle.listBlockStates(organization);
             for (Event event : organization.events) {
                 if (event.getRound().hasOpened()) {
                     checkRound(federation, organization, event.getActorId());
                     checkReplay(federation, organization, event.getActorId());
-                    if (Rules.decode(event.getRound().getOpened().getRulesVersion())
-                            .has(Feature.GRANT_CLOSING)) {
-                        new ClosingOracle(federation, event.getActorId()).checkClosing(blockStates);
-                    }
                 }
             }
         }

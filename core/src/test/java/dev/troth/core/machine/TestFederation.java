@@ -60,6 +60,7 @@ final class TestFederation {
     private UnaryOperator<List<ByteString>> corruption = UnaryOperator.identity();
     private long nowMillis = START;
     private long batchCount;
+    private boolean hasJitter = true;
 
     TestFederation(long seed, String... organizationIds) {
         this(seed, Rules.VERSION_1, organizationIds);
@@ -140,6 +141,11 @@ final class TestFederation {
     /** Adds {@code millis} to each later one-way trip to or from the organization. */
     void delayLinks(String organizationId, long millis) {
         extraDelaysMillis.put(organizationId, millis);
+    }
+
+    /** Gives each later one-way trip 30 ms, so that runs with different messages have comparable times. */
+    void disableJitter() {
+        hasJitter = false;
     }
 
     /** Rewrites each later batch between two organizations, as if its sender were faulty. */
@@ -272,7 +278,9 @@ final class TestFederation {
                 long extraMillis =
                         extraDelaysMillis.getOrDefault(id, 0L) + extraDelaysMillis.getOrDefault(batch.receiver(), 0L);
                 long arrivalMillis = lastArrivalByLink.merge(
-                        List.of(id, batch.receiver()), nowMillis + random.nextInt(25, 36) + extraMillis, Math::max);
+                        List.of(id, batch.receiver()),
+                        nowMillis + (hasJitter ? random.nextInt(25, 36) : 30) + extraMillis,
+                        Math::max);
                 Delivery delivery = new Delivery(
                         id,
                         0,
