@@ -28,14 +28,15 @@ final class RetryingCall<Q, R> {
      * @param finalRefusals null for a read
      * @param awaitsAnnouncement whether to retry while the organization does not know the round
      * @param isProvisional true for a response that is worth asking again for; the timeout returns the last of them
+     * @param endsRetries true for a retryable error that is not worth another attempt
      */
     record Policy<R>(
             @Nullable FinalRefusals finalRefusals,
             boolean awaitsAnnouncement,
             Duration timeout,
-            Predicate<R> isProvisional) {
+            Predicate<R> isProvisional, Predicate<ApiError> endsRetries) {
         static <R> Policy<R> forRead(Duration timeout, long waitMillis) {
-            return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), _ -> false);
+            return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), _ -> false, _ -> false);
         }
 
         boolean isWrite() {
@@ -196,7 +197,7 @@ final class RetryingCall<Q, R> {
 
         private void handleFailure(Status status, ApiError error) {
             boolean unknownRound = error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
-            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)
+            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute) || policy.endsRetries().test(error)
                     || (unknownRound && !policy.awaitsAnnouncement())) {
                 channel.recordProgress();
                 fail(error);

@@ -331,13 +331,17 @@ public final class TrothClient implements AutoCloseable {
         return write(TrothGrpc.getAddOrganizationMethod(), organization, FinalRefusals.CREATION);
     }
 
-    /** Requires a client with one URL: a declaration about one disk must never fail over to another replica. */
+    /**
+     * Requires a client with one URL: a declaration about one disk must never fail over to another replica. Except for a
+     * bootstrap, {@link ApiErrors#UNLOGGED_DECLARATION} is not retried, because a leader may need the caller's next declaration.
+     */
     public CompletableFuture<ReplicaStatus> declareDiskIntact(DeclareDiskIntactRequest request) {
         if (pool.getReplicaCount() != 1) {
             throw new IllegalStateException(
                     "declareDiskIntact needs a client with 1 URL; this one has " + pool.getReplicaCount());
         }
-        return write(TrothGrpc.getDeclareDiskIntactMethod(), request, FinalRefusals.NONE);
+Predicate<ApiError> endsRetries = error -> !request.getBootstrap() && error.getMessage().startsWith(ApiErrors.UNLOGGED_DECLARATION);
+return call(TrothGrpc.getDeclareDiskIntactMethod(), () -> request, new RetryingCall.Policy<>(FinalRefusals.NONE, true, timeout, _ -> false, endsRetries));
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
@@ -481,7 +485,7 @@ public final class TrothClient implements AutoCloseable {
 
     private <Q, R> CompletableFuture<R> write(
             MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals, Predicate<R> isProvisional) {
-        return call(method, () -> request, new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional));
+        return call(method, () -> request, new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, _ -> false));
     }
 
     private <Q, R> CompletableFuture<R> call(

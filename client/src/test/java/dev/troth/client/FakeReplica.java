@@ -1,5 +1,7 @@
 package dev.troth.client;
 
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.Effect;
@@ -166,6 +168,11 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     @Override
     public void respondToEffect(RespondToEffectRequest request, StreamObserver<Pledge> response) {
         answer(response, () -> effectResponse);
+    }
+
+    @Override
+    public void declareDiskIntact(DeclareDiskIntactRequest request, StreamObserver<ReplicaStatus> response) {
+        response.onError(toStatus(ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, ApiErrors.UNLOGGED_DECLARATION)));
     }
 
     /** Serves an empty feed. */

@@ -207,6 +207,13 @@ class TrothClientTest extends TwoReplicaFixture {
     }
 
     @Test
+    void stopsRetryingADeclarationThatHasTakenEffect() {
+        try (var direct = newBuilder().setUrls(List.of(first.getUrl())).build()) {
+            assertThat(catchError(direct.declareDiskIntact(DeclareDiskIntactRequest.getDefaultInstance())).getMessage()).contains("has taken effect").doesNotContain("timeout");
+        }
+    }
+
+    @Test
     void resubscribesToOutcomesAndReportsTheGap() throws InterruptedException {
         enableFailover();
         var events = new LinkedBlockingQueue<String>();

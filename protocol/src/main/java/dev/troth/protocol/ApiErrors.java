@@ -5,6 +5,9 @@ import dev.troth.proto.ErrorCode;
 
 /** Builds errors whose {@code retryable} flag follows from their code. */
 public final class ApiErrors {
+    /** Starts the message of the retryable error for a declaration that is applied and stored, but not logged yet. */
+    public static final String UNLOGGED_DECLARATION = "the declaration has taken effect at replica ";
+
     private ApiErrors() {}
 
     public static ApiError create(ErrorCode code, String message) {

@@ -60,6 +60,7 @@ public final class FederationCommand {
                     .filter(organization -> !base.getOrganizationsList().contains(organization))
                     .forEach(organizations::add);
             Rules rules = Rules.decode(base.getRulesVersion(), federationFile.toString());
+            ConfigFiles.requireSingleLink(federationFile);
             ConfigFiles.writePublic(federationFile, Federations.assemble(base.getId(), rules, organizations));
             ByteString digest = Hashes.sha256(ByteString.copyFromUtf8(ConfigFiles.read(federationFile)));
             spec.commandLine()

@@ -9,6 +9,7 @@ import dev.troth.protocol.TokenSecrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 
 /**
  * The secret of a new token, in a private file from before the request until it has been printed. The organization
@@ -53,9 +54,15 @@ final class PendingSecret {
         if (cluster != null) {
             return cluster.getDirectory();
         }
-        String stateHome = System.getenv("XDG_STATE_HOME");
-        return stateHome == null || stateHome.isEmpty()
-                ? Path.of(System.getProperty("user.home"), ".local", "state", "troth")
+        return resolveUserStateDirectory(System.getenv());
+    }
+
+    /** The JVM's {@code user.home} comes from the passwd entry, which for a service account may name no directory. */
+    static Path resolveUserStateDirectory(Map<String, String> environment) {
+        String stateHome = environment.getOrDefault("XDG_STATE_HOME", "");
+        String home = environment.getOrDefault("HOME", "");
+        return stateHome.isEmpty()
+                ? Path.of(home.isEmpty() ? System.getProperty("user.home") : home, ".local", "state", "troth")
                 : Path.of(stateHome, "troth");
     }
 }

@@ -24,6 +24,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Files;
@@ -304,8 +305,14 @@ public final class ReplicaCommand {
                     .build()) {
                 ReplicaStatus status = declareForCurrentStart(direct, directory);
                 StatusText.print(List.of(status), json, getOut());
-                return ExitStatus.SUCCESS;
+            } catch (ApiException e) {
+                if (createRequest().getBootstrap() || !e.getError().getMessage().contains(ApiErrors.UNLOGGED_DECLARATION)) {
+                    throw e;
+                }
+                getErr().println("troth: the declaration has taken effect, and is logged once the organization has a leader."
+                    + " `troth replica status` shows whether another replica waits.");
             }
+            return ExitStatus.SUCCESS;
         }
 
         /** A replica that was still starting when the request was signed has a new start id when it answers. */

@@ -12,7 +12,6 @@ import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -40,16 +39,8 @@ final class AuditFiles {
     /** A failure leaves the previous content of a regular file. A symbolic link is followed. */
     static void writeFile(Path file, ByteString content) throws IOException {
         try {
-            if (Files.isRegularFile(file)) {
-                Path target = file.toRealPath();
-                var permissions = Files.getPosixFilePermissions(target);
-                ConfigFiles.replaceFile(target, content, permissions);
-                // The umask applies to the new file.
-                if (!Files.getPosixFilePermissions(target).equals(permissions)) {
-                    Files.setPosixFilePermissions(target, permissions);
-                }
-            } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-                // A rename would replace the pipe, the device or the dangling symbolic link itself.
+            if (Files.exists(file) && !Files.isRegularFile(file)) {
+                // A rename would replace the pipe or the device itself.
                 Files.write(file, content.toByteArray());
             } else {
                 ConfigFiles.replaceFile(file, content, PosixFilePermissions.fromString("rw-rw-rw-"));

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class ArchiveBackup implements Closeable {
 
     /** Exists in a data directory only from the start of a restore until it succeeds, or the replica's first start. */
     private static final String RESTORE_STATE_DIRECTORY = "restore-state";
+    /** Blocks hold other parties' prices and conditions. */
+    private static final Set<PosixFilePermission> PRIVATE_DIRECTORY_MODE = PosixFilePermissions.fromString("rwx------");
 
     /** Executes an archive, which verifies the fields that no header covers. */
     public interface Replayer {
@@ -87,14 +90,19 @@ public final class ArchiveBackup implements Closeable {
         Closeable opened = lock;
         try {
             if (!Files.exists(manifestFile)) {
-                // Blocks hold other parties' prices and conditions.
-                Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+                if (FileOwnership.isOwnedByProcess(directory)) {
+                    Files.setPosixFilePermissions(directory, PRIVATE_DIRECTORY_MODE);
+                }
                 ConfigFiles.writePublic(
                         manifestFile,
                         BackupManifest.newBuilder()
                                 .setFederationId(federation.getId())
                                 .setOrganizationId(organizationId));
             }
+            Files.createDirectories(
+                    directory.resolve(BlockArchive.DIRECTORY_NAME),
+                    PosixFilePermissions.asFileAttribute(PRIVATE_DIRECTORY_MODE));
+            new LocalDisk(directory).syncDirectory();
             var backup = new ArchiveBackup(
                     directory, lock, manifestFile, readManifest(directory, federation, organizationId), federation);
             opened = backup;
@@ -109,6 +117,11 @@ public final class ArchiveBackup implements Closeable {
     /** Copies a backup into the replica's new or empty data directory, verifying and executing each block. Returns their count. */
     public static long restore(Path directory, ReplicaDirectory replica, Replayer replayer)
             throws IOException, VerificationException {
+        Path keyFile = replica.path().resolve(replica.readConfig().getTlsKeyFile());
+        if (Files.exists(keyFile) && !Files.isReadable(keyFile)) {
+            throw new DeploymentException("this user cannot read " + keyFile
+                    + ", so the replica runs as another; restore as that user or as root");
+        }
         NodeConfig config = replica.readConfig();
         Federation federation = Json.readFile(
                         replica.path().resolve(config.getFederationFile()), Federation.newBuilder())
@@ -136,6 +149,8 @@ public final class ArchiveBackup implements Closeable {
                 checkHeight(source, manifest);
                 deleteRestoreState(dataDirectory);
                 return target.getHeight();
+            } finally {
+                transferToReplicaUser(dataDirectory, keyFile);
             }
         } catch (CorruptBlockException e) {
             throw createDamageError(e);
@@ -144,6 +159,14 @@ public final class ArchiveBackup implements Closeable {
                 throw createDamageError(cause);
             }
             throw e;
+        }
+    }
+
+    /** That user owns the data directory or, if root does, the TLS key. */
+    private static void transferToReplicaUser(Path dataDirectory, Path keyFile) throws IOException {
+        Path template = FileOwnership.isOwnedByRoot(dataDirectory) && Files.exists(keyFile) ? keyFile : dataDirectory;
+        if (FileOwnership.isRootProcess() && !FileOwnership.isOwnedByRoot(template)) {
+            FileOwnership.transferTree(dataDirectory, template);
         }
     }
 

@@ -74,6 +74,7 @@ public record OrganizationDirectory(Path path) {
         if (listCaCertificates().size() > 1) {
             throw new DeploymentException(getPublicFile() + " already lists two CAs; finish that rotation first");
         }
+        requireSingleLinks();
         CertificateAuthority authority = CertificateAuthority.create(organization.getId());
         // The key comes first, so that the command can be repeated after a crash.
         ConfigFiles.writePrivate(path.resolve(CA_KEY_FILE), authority.getPrivateKeyPem());
@@ -82,6 +83,7 @@ public record OrganizationDirectory(Path path) {
 
     /** Drops the CA that {@link #addAuthority} replaced, and with it every certificate that it issued. */
     public void removeFormerAuthority() {
+        requireSingleLinks();
         writeCaCertificates(listCaCertificates().getFirst());
     }
 
@@ -122,6 +124,10 @@ public record OrganizationDirectory(Path path) {
     /** Returns them in PEM, the latest first. */
     private List<String> listCaCertificates() {
         return List.of(readOrganization().getCaCertificate().split("(?=-----BEGIN CERTIFICATE-----)"));
+    }
+
+    private void requireSingleLinks() {
+        List.of(path.resolve(CA_FILE), getPublicFile()).forEach(ConfigFiles::requireSingleLink);
     }
 
     private void writeCaCertificates(String pem) {

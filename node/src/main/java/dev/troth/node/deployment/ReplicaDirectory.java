@@ -110,7 +110,7 @@ public record ReplicaDirectory(Path path) {
     private SigningKey addSigningKey(NodeConfig config) {
         SigningKey key = SigningKey.generate(RANDOM);
         String name = HexFormat.of().formatHex(key.getPublicKey().toByteArray(), 0, KEY_NAME_BYTES);
-        ConfigFiles.writePrivate(path.resolve(config.getSigningKeyDirectory()).resolve(name + ".pem"), key.toPem());
+        new SigningKeyDirectory(path.resolve(config.getSigningKeyDirectory())).writeKey(name, key);
         return key;
     }
 }

@@ -47,6 +47,18 @@ final class SigningKeyDirectory {
         return keys;
     }
 
+    /** The file gets the owner and the mode of an existing key, so that the replica can read it whoever calls this. */
+    void writeKey(String name, SigningKey key) {
+        Path file = path.resolve(name + ".pem");
+        Path template = ConfigFiles.createAndListDirectory(path).stream()
+                .filter(existing -> existing.endsWith(".pem"))
+                .sorted()
+                .map(path::resolve)
+                .findFirst()
+                .orElse(file);
+        ConfigFiles.writePrivateLike(file, key.toPem(), template);
+    }
+
     /** Returns one of the keys, or throws with the reason that each file is unusable. */
     synchronized SigningKey requireKey() {
         return readKeys().stream()

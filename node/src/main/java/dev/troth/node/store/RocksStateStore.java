@@ -1,10 +1,12 @@
 package dev.troth.node.store;
 
+import com.google.common.io.MoreFiles;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateStore;
 import dev.troth.node.runtime.RecoverableCorruptionException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -244,15 +247,14 @@ public final class RocksStateStore implements StateStore {
     /** RocksDB's own loader deletes its extracted library only at a clean exit, so every crash would leak a copy. */
     private static void loadNativeLibrary() {
         try {
-            Path libraryDirectory = Files.createTempDirectory("troth-rocksdb");
+            var libraryDirectory = new File(System.getProperty("java.io.tmpdir"), "troth-rocksdb-" + UUID.randomUUID());
+            // A library on java.library.path needs no directory, so a read-only java.io.tmpdir is no error yet.
+            boolean hasDirectory = libraryDirectory.mkdir();
             NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
             RocksDB.loadLibrary();
-            try (var files = Files.newDirectoryStream(libraryDirectory)) {
-                for (Path file : files) {
-                    Files.delete(file);
-                }
+            if (hasDirectory) {
+                MoreFiles.deleteRecursively(libraryDirectory.toPath());
             }
-            Files.delete(libraryDirectory);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot extract the RocksDB library into java.io.tmpdir", e);
         }

@@ -20,6 +20,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
+import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
 import dev.troth.proto.ReplicaSignature;
 import dev.troth.protocol.json.Json;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +64,35 @@ class ArchiveBackupTest {
         appendBlocks(BLOCKS);
 
         assertStored(BLOCKS);
+    }
+
+    @Test
+    void restoresForTheOwnerOfTheReplicasKey(@TempDir Path replicaDirectory) throws Exception {
+        appendBlocks(BLOCKS);
+        ConfigFiles.writePublic(replicaDirectory.resolve("federation.json"), FEDERATION);
+        ConfigFiles.writePublic(
+                replicaDirectory.resolve("node.json"),
+                NodeConfig.newBuilder()
+                        .setOrganizationId("a")
+                        .setFederationFile("federation.json")
+                        .setDataDirectory("data")
+                        .setTlsKeyFile("key"));
+        Path keyFile = Files.createFile(replicaDirectory.resolve("key"));
+        if (FileOwnership.isRootProcess()) {
+            Files.setAttribute(keyFile, "unix:uid", 54_321);
+        }
+
+        ArchiveBackup.restore(
+                directory,
+                new ReplicaDirectory(replicaDirectory),
+                (_, archive, _, onVerified) ->
+                        LongStream.rangeClosed(1, archive.getHeight()).forEach(onVerified));
+
+        try (var paths = Files.walk(replicaDirectory.resolve("data"))) {
+            for (Path path : paths.toList()) {
+                assertThat(Files.getOwner(path)).as("%s", path).isEqualTo(Files.getOwner(keyFile));
+            }
+        }
     }
 
     @Test

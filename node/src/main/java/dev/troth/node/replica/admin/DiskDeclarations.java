@@ -121,7 +121,7 @@ public final class DiskDeclarations {
         } else {
             submission.completeExceptionally(ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
-                    "the declaration has taken effect at replica " + replicaId
+                    ApiErrors.UNLOGGED_DECLARATION + replicaId
                             + ", which logs it once the organization has a leader"));
         }
     }
