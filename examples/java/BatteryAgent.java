@@ -9,6 +9,7 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
@@ -426,7 +427,7 @@ public final class BatteryAgent {
     }
 
     /** Follows the effect feed, and programs the inverter. */
-    private static final class Dispatcher implements EffectFeed.Listener {
+    private static final class Dispatcher implements EffectFeed.WarningListener {
         private final TrothClient client;
         private final String resourceId;
         private final Path cursorFile;
@@ -518,6 +519,18 @@ public final class BatteryAgent {
             if (conditionLost && notice.getIssued() && !hasEnded(notice.getWindow())) {
                 declineEffect(notice.getEffectId(), "the pledge's condition no longer holds");
             }
+        }
+
+        /** Tells the plant's operator. The discharge stays scheduled: other plants count on it until it is declined. */
+        @Override
+        public void onWarning(EffectWarning warning) {
+            System.out.printf(
+                    "warning for %s: %s, assured_kw=%s target_kw=%d unconfirmed=%s%n",
+                    warning.getEffectId(),
+                    warning.getReason(),
+                    warning.hasAssuredKw() ? warning.getAssuredKw() : "unknown",
+                    warning.getTargetKw(),
+                    String.join(",", warning.getUnconfirmedOrganizationsList()));
         }
 
         private Pledge fetchPledge(Effect effect) {

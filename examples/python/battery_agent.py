@@ -23,7 +23,7 @@ from queue import PriorityQueue
 from typing import NamedTuple
 
 from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError, VerificationError
-from troth.models import Effect, EffectNotice, Pledge, PledgeTerms, Resource, RoundUpdate, Window
+from troth.models import Effect, EffectNotice, EffectWarning, Pledge, PledgeTerms, Resource, RoundUpdate, Window
 
 RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
@@ -252,7 +252,7 @@ class Dispatcher:
         while True:
             cursor = self._feed.cursor
             try:
-                self._feed.poll(self._handle_effect, self._handle_notice, wait)
+                self._feed.poll(self._handle_effect, self._handle_notice, wait, on_warning=report_warning)
                 wait = FEED_WAIT_SECONDS
             except ApiError as error:
                 if error.retryable:
@@ -376,6 +376,14 @@ def compute_overlap(*windows: Window) -> timedelta:
 
 def has_ended(entry: Effect | EffectNotice) -> bool:
     return datetime.fromisoformat(entry["window"]["end"]) <= datetime.now(UTC)
+
+
+def report_warning(warning: EffectWarning) -> None:
+    """Tells the plant's operator. The discharge stays scheduled: other plants count on it until it is declined."""
+    assured_kw = warning.get("assured_kw", "unknown")
+    unconfirmed = ",".join(warning["unconfirmed_organizations"])
+    details = f"assured_kw={assured_kw} target_kw={warning['target_kw']} unconfirmed={unconfirmed}"
+    logger.warning("warning for %s: %s, %s", warning["effect_id"], warning["reason"], details)
 
 
 def schedule_discharge(effect: Effect) -> None:

@@ -88,7 +88,7 @@ class ExampleAgentTest(unittest.TestCase):
             served.set() if round_id == "healthy:round" else released.wait(TIMEOUT_SECONDS)
             return {"status": "ACCEPTED"}
 
-        def list_effects(*_: Any) -> None:
+        def list_effects(*_: Any, **__: Any) -> None:
             self.assertTrue(served.wait(TIMEOUT_SECONDS))
             raise END_OF_SCRIPT
 
@@ -108,7 +108,7 @@ class ExampleAgentTest(unittest.TestCase):
                 accepted.set()
             return {"status": status}
 
-        def list_effects(*_: Any) -> None:
+        def list_effects(*_: Any, **__: Any) -> None:
             self.assertTrue(accepted.wait(TIMEOUT_SECONDS))
             raise END_OF_SCRIPT
 
@@ -287,6 +287,21 @@ class ExampleAgentTest(unittest.TestCase):
         self.client.respond_to_effect.side_effect = ApiError("INVALID_STATE", "declined", retryable=False)
         self.run_agent([create_page("1", create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["cancel own:a"])
+
+    def test_cancels_nothing_for_warning_of_any_reason(self) -> None:
+        reasons = ["HOME_UNREACHABLE", "UNACKNOWLEDGED", "CONDITION_AT_RISK", "TARGET_AT_RISK", "CLEARED", "NEWER"]
+        warning = {"effect_id": "own:a", "target_kw": 2, "unconfirmed_organizations": []}
+        page = {**create_page("1", create_effect("a")), "warnings": [{**warning, "reason": name} for name in reasons]}
+        self.run_agent([page, END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
+        self.assertEqual([call.args[2] for call in agent.logger.warning.call_args_list], reasons)
+
+    def test_keeps_cursor_at_replica_that_refuses_include_warnings(self) -> None:
+        self.cursor_file.write_text("1")
+        refusal = ApiError("INVALID_ARGUMENT", "unknown parameter", retryable=False)
+        self.run_agent([refusal, create_page("2"), END_OF_SCRIPT])
+        calls = [(call.args[1], call.kwargs["include_warnings"]) for call in self.client.list_effects.call_args_list]
+        self.assertEqual(calls, [("1", True), ("1", False), ("2", True)])
 
     def test_acts_on_each_kind_of_notice(self) -> None:
         notices = [

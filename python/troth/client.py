@@ -185,9 +185,12 @@ class Client:
         response = self._send_request(Request("GET", target, "status"))
         return self._verify_pledge(round_id, name, response)
 
-    def list_effects(self, resource: str = "", after: str = "", wait: float = 0) -> EffectPage:
-        """Returns one page of the feed. Apply its effects, then its notices."""
-        target = _build_target("effects", resource=resource, after=after)
+    def list_effects(
+        self, resource: str = "", after: str = "", wait: float = 0, *, include_warnings: bool = False
+    ) -> EffectPage:
+        """Returns one page of the feed. Apply its effects, then its notices, then its warnings."""
+        flag = "true" if include_warnings else ""
+        target = _build_target("effects", resource=resource, after=after, include_warnings=flag)
         return cast(EffectPage, {"notices": [], **self._send_request(Request("GET", target, "effects"), wait)})
 
     def respond_to_effect(self, effect_id: str, response: EffectResponse, reason: str = "") -> None:

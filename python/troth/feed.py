@@ -1,9 +1,10 @@
-"""The durable feeds: of effects and the notices about them, and of rounds' openings and outcomes."""
+"""The durable feeds: of effects with their notices and warnings, and of rounds' openings and outcomes."""
 
 from collections.abc import Callable
 
 from .client import Client
-from .models import Effect, EffectNotice, RoundFilter, RoundUpdate, RoundUpdatePage
+from .errors import ApiError
+from .models import Effect, EffectNotice, EffectPage, EffectWarning, RoundFilter, RoundUpdate, RoundUpdatePage
 
 
 class EffectFeed:
@@ -19,21 +20,38 @@ class EffectFeed:
         self.cursor = cursor
 
     def poll(
-        self, on_effect: Callable[[Effect], object], on_notice: Callable[[EffectNotice], object], wait: float = 0
+        self,
+        on_effect: Callable[[Effect], object],
+        on_notice: Callable[[EffectNotice], object],
+        wait: float = 0,
+        *,
+        on_warning: Callable[[EffectWarning], object] | None = None,
     ) -> None:
-        """Waits up to `wait` seconds for an effect or a notice, and passes one page to the callbacks, effects first.
+        """Waits up to `wait` seconds for an entry, and passes one page to the callbacks, in their order.
 
         An effect whose decline is in the same page is left out. Acknowledge any other before delivering it: that raises
         INVALID_STATE if it has been declined since. If the request or a callback raises, `cursor` is unchanged.
         """
-        page = self._client.list_effects(self._resource, self.cursor, wait)
+        page = self._fetch_page(wait, include_warnings=on_warning is not None)
         declined_ids = {notice["effect_id"] for notice in page["notices"] if notice["reason"] == "DECLINED"}
         for effect in page["effects"]:
             if effect["id"] not in declined_ids:
                 on_effect(effect)
         for notice in page["notices"]:
             on_notice(notice)
+        if on_warning is not None:
+            for warning in page.get("warnings", []):
+                on_warning(warning)
         self.cursor = page["next_cursor"]
+
+    def _fetch_page(self, wait: float, include_warnings: bool) -> EffectPage:
+        try:
+            return self._client.list_effects(self._resource, self.cursor, wait, include_warnings=include_warnings)
+        except ApiError as error:
+            # Release 0.3.0 refuses include_warnings. No warning exists while a member runs it.
+            if include_warnings and error.code == "INVALID_ARGUMENT":
+                return self._fetch_page(wait, include_warnings=False)
+            raise
 
 
 class RoundFeed:

@@ -177,6 +177,9 @@ class Round(RoundTerms, total=False):
     settled: bool
     rules_version: int
     remaining_kw: int
+    assured_kw: int
+    unconfirmed_organizations: list[str]
+    home_unreachable: bool
     pledged_by: str
     pledges_filtered: bool
     receipt_withheld: bool
@@ -232,8 +235,23 @@ class EffectNotice(TypedDict):
     target_kw: int
 
 
+class EffectWarning(TypedDict):
+    """Reports a risk, and cancels nothing. It replaces the effect's previous warning."""
+
+    effect_id: str
+    round_id: str
+    resource: str
+    kw: int
+    window: Window
+    reason: Literal["HOME_UNREACHABLE", "UNACKNOWLEDGED", "CONDITION_AT_RISK", "TARGET_AT_RISK", "CLEARED"]
+    assured_kw: NotRequired[int]
+    target_kw: int
+    unconfirmed_organizations: list[str]
+
+
 class EffectPage(TypedDict):
     effects: list[Effect]
     notices: list[EffectNotice]
+    warnings: NotRequired[list[EffectWarning]]
     next_cursor: str
     has_more: NotRequired[bool]

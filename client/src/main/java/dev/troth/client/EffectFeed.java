@@ -2,15 +2,18 @@ package dev.troth.client;
 
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
+import dev.troth.protocol.ApiException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A reader of an organization's durable feed of effects and of the notices about them. Not thread-safe.
+ * A reader of an organization's durable feed of effects and of the notices and warnings about them. Not thread-safe.
  *
  * <p>To resume after a crash, store {@link #getCursor} after each {@link #poll}. A crash before that repeats callbacks,
  * so make them idempotent on the effect's id.
@@ -25,6 +28,12 @@ public final class EffectFeed {
         void onNotice(EffectNotice notice);
     }
 
+    /** Also gets warnings. The feed requests none for a plain {@link Listener}. */
+    public interface WarningListener extends Listener {
+        /** Reports a risk, and cancels nothing. It replaces the effect's previous warning, and can precede a deferred effect. */
+        void onWarning(EffectWarning warning);
+    }
+
     private final TrothClient client;
     private final String resourceId;
     private String cursor;
@@ -36,15 +45,12 @@ public final class EffectFeed {
     }
 
     /**
-     * Waits up to {@code wait} for an effect or a notice, and passes one page to {@code listener} on this thread. An effect
-     * whose decline is in the same page is left out. If the request or the listener throws, the cursor is unchanged.
+     * Waits up to {@code wait} for an entry, and passes one page to {@code listener} on this thread: effects, then notices, then
+     * warnings. An effect whose decline is in the same page is left out.
+     * If the request or the listener throws, the cursor is unchanged.
      */
     public void poll(Duration wait, Listener listener) {
-        ListEffectsResponse page = TrothClient.await(client.listEffects(ListEffectsRequest.newBuilder()
-                .setAfter(cursor)
-                .setResource(resourceId)
-                .setWaitMillis(wait.toMillis())
-                .build()));
+        ListEffectsResponse page = fetchPage(wait, listener instanceof WarningListener);
         Set<String> declinedIds = page.getNoticesList().stream()
                 .filter(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED)
                 .map(EffectNotice::getEffectId)
@@ -55,7 +61,27 @@ public final class EffectFeed {
             }
         }
         page.getNoticesList().forEach(listener::onNotice);
+        if (listener instanceof WarningListener warningListener) {
+            page.getWarningsList().forEach(warningListener::onWarning);
+        }
         cursor = page.getNextCursor();
+    }
+
+    private ListEffectsResponse fetchPage(Duration wait, boolean includeWarnings) {
+        try {
+            return TrothClient.await(client.listEffects(ListEffectsRequest.newBuilder()
+                    .setAfter(cursor)
+                    .setResource(resourceId)
+                    .setWaitMillis(wait.toMillis())
+                    .setIncludeWarnings(includeWarnings)
+                    .build()));
+        } catch (ApiException e) {
+            // Release 0.3.0 refuses include_warnings. No warning exists while a member runs it.
+            if (includeWarnings && e.getError().getCode() == ErrorCode.ERROR_CODE_INVALID_ARGUMENT) {
+                return fetchPage(wait, /* includeWarnings= */ false);
+            }
+            throw e;
+        }
     }
 
     /** Returns the position after the last page that was handled. It is valid at every replica of the organization. */

@@ -34,7 +34,8 @@ final class RetryingCall<Q, R> {
             @Nullable FinalRefusals finalRefusals,
             boolean awaitsAnnouncement,
             Duration timeout,
-            Predicate<R> isProvisional, Predicate<ApiError> endsRetries) {
+            Predicate<R> isProvisional,
+            Predicate<ApiError> endsRetries) {
         static <R> Policy<R> forRead(Duration timeout, long waitMillis) {
             return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), _ -> false, _ -> false);
         }
@@ -197,7 +198,8 @@ final class RetryingCall<Q, R> {
 
         private void handleFailure(Status status, ApiError error) {
             boolean unknownRound = error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
-            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute) || policy.endsRetries().test(error)
+            if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)
+                    || policy.endsRetries().test(error)
                     || (unknownRound && !policy.awaitsAnnouncement())) {
                 channel.recordProgress();
                 fail(error);

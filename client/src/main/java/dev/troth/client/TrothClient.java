@@ -340,8 +340,12 @@ public final class TrothClient implements AutoCloseable {
             throw new IllegalStateException(
                     "declareDiskIntact needs a client with 1 URL; this one has " + pool.getReplicaCount());
         }
-Predicate<ApiError> endsRetries = error -> !request.getBootstrap() && error.getMessage().startsWith(ApiErrors.UNLOGGED_DECLARATION);
-return call(TrothGrpc.getDeclareDiskIntactMethod(), () -> request, new RetryingCall.Policy<>(FinalRefusals.NONE, true, timeout, _ -> false, endsRetries));
+        Predicate<ApiError> endsRetries =
+                error -> !request.getBootstrap() && error.getMessage().startsWith(ApiErrors.UNLOGGED_DECLARATION);
+        return call(
+                TrothGrpc.getDeclareDiskIntactMethod(),
+                () -> request,
+                new RetryingCall.Policy<>(FinalRefusals.NONE, true, timeout, _ -> false, endsRetries));
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
@@ -485,7 +489,10 @@ return call(TrothGrpc.getDeclareDiskIntactMethod(), () -> request, new RetryingC
 
     private <Q, R> CompletableFuture<R> write(
             MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals, Predicate<R> isProvisional) {
-        return call(method, () -> request, new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, _ -> false));
+        return call(
+                method,
+                () -> request,
+                new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, _ -> false));
     }
 
     private <Q, R> CompletableFuture<R> call(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.NoticeReason;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,35 @@ class EffectFeedTest extends TwoReplicaFixture {
                 }))
                 .hasMessageContaining("offline");
         assertThat(pollEntries(feed)).containsExactly("1");
+    }
+
+    @Test
+    void passesWarningsLastAndOmitsThemAtAReplicaThatRefusesTheOption() {
+        List<String> entries = new ArrayList<>();
+        var listener = new EffectFeed.WarningListener() {
+            @Override
+            public void onEffect(Effect effect) {
+                entries.add(effect.getId());
+            }
+
+            @Override
+            public void onNotice(EffectNotice notice) {
+                entries.add("notice " + notice.getEffectId());
+            }
+
+            @Override
+            public void onWarning(EffectWarning warning) {
+                entries.add("warning " + warning.getEffectId());
+            }
+        };
+        EffectFeed feed = client.openEffectFeed("", "");
+        first.refusesWarnings = true;
+        feed.poll(Duration.ZERO, listener);
+        first.refusesWarnings = false;
+        setNotice("1", NoticeReason.NOTICE_REASON_TARGET_LOST);
+        feed.poll(Duration.ZERO, listener);
+
+        assertThat(entries).containsExactly("1", "2", "notice 1", "warning 2");
     }
 
     private void setNotice(String effectId, NoticeReason reason) {

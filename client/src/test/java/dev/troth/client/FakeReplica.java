@@ -1,11 +1,12 @@
 package dev.troth.client;
 
-import dev.troth.proto.DeclareDiskIntactRequest;
-import dev.troth.protocol.ApiErrors;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
@@ -35,6 +36,7 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TrothGrpc;
 import dev.troth.proto.WatchOutcomesRequest;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -76,6 +78,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile boolean paused;
     volatile BooleanSupplier ready = () -> true;
     volatile boolean tokenRevoked;
+    volatile boolean refusesWarnings;
     /** Answers a pledge, or throws {@link ApiException}, or a {@link StatusRuntimeException} as a proxy would. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
 
@@ -198,9 +201,15 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                         .build());
     }
 
-    /** Serves an endless feed in which the effect after cursor N has id N + 1. */
+    /** Serves an endless feed in which the effect after cursor N has id N + 1, and a warning. */
     @Override
     public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
+        if (request.getIncludeWarnings() && refusesWarnings) {
+            response.onError(toStatus(ApiError.newBuilder()
+                    .setCode(ErrorCode.ERROR_CODE_INVALID_ARGUMENT)
+                    .build()));
+            return;
+        }
         receivedWaitMillis.add(request.getWaitMillis());
         String next = Integer.toString(request.getAfter().isEmpty() ? 1 : Integer.parseInt(request.getAfter()) + 1);
         answer(
@@ -208,6 +217,12 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                 () -> ListEffectsResponse.newBuilder()
                         .addEffects(Effect.newBuilder().setId(next))
                         .addAllNotices(notices)
+                        .addAllWarnings(
+                                request.getIncludeWarnings()
+                                        ? List.of(EffectWarning.newBuilder()
+                                                .setEffectId(next)
+                                                .build())
+                                        : List.of())
                         .setNextCursor(next)
                         .build());
     }

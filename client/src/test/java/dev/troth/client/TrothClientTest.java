@@ -209,7 +209,10 @@ class TrothClientTest extends TwoReplicaFixture {
     @Test
     void stopsRetryingADeclarationThatHasTakenEffect() {
         try (var direct = newBuilder().setUrls(List.of(first.getUrl())).build()) {
-            assertThat(catchError(direct.declareDiskIntact(DeclareDiskIntactRequest.getDefaultInstance())).getMessage()).contains("has taken effect").doesNotContain("timeout");
+            assertThat(catchError(direct.declareDiskIntact(DeclareDiskIntactRequest.getDefaultInstance()))
+                            .getMessage())
+                    .contains("has taken effect")
+                    .doesNotContain("timeout");
         }
     }
 

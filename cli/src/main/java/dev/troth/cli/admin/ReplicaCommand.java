@@ -306,11 +306,13 @@ public final class ReplicaCommand {
                 ReplicaStatus status = declareForCurrentStart(direct, directory);
                 StatusText.print(List.of(status), json, getOut());
             } catch (ApiException e) {
-                if (createRequest().getBootstrap() || !e.getError().getMessage().contains(ApiErrors.UNLOGGED_DECLARATION)) {
+                if (createRequest().getBootstrap()
+                        || !e.getError().getMessage().contains(ApiErrors.UNLOGGED_DECLARATION)) {
                     throw e;
                 }
-                getErr().println("troth: the declaration has taken effect, and is logged once the organization has a leader."
-                    + " `troth replica status` shows whether another replica waits.");
+                getErr().println(
+                                "troth: the declaration has taken effect, and is logged once the organization has a leader."
+                                        + " `troth replica status` shows whether another replica waits.");
             }
             return ExitStatus.SUCCESS;
         }

@@ -121,8 +121,7 @@ public final class DiskDeclarations {
         } else {
             submission.completeExceptionally(ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
-                    ApiErrors.UNLOGGED_DECLARATION + replicaId
-                            + ", which logs it once the organization has a leader"));
+                    ApiErrors.UNLOGGED_DECLARATION + replicaId + ", which logs it once the organization has a leader"));
         }
     }
 
