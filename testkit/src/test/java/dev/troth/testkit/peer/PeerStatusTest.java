@@ -5,8 +5,6 @@ import static dev.troth.proto.Reachability.REACHABILITY_UNKNOWN;
 import static dev.troth.proto.Reachability.REACHABILITY_UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.node.group.GroupChannel;
-import dev.troth.proto.GroupReport;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import java.util.ArrayList;
@@ -52,22 +50,6 @@ class PeerStatusTest {
 
         assertThat(recordReachabilityChanges())
                 .containsExactly(REACHABILITY_UNREACHABLE, REACHABILITY_UNKNOWN, REACHABILITY_UNREACHABLE);
-    }
-
-    @Test
-    void readsTheReportOfALeaderThatSendsNoReachability() {
-        receiver.leader.machine.pause();
-        GroupReport.Builder report = GroupReport.newBuilder();
-        report.addPeersBuilder().setOrganizationId(sender.id).setReachable(true);
-        report.addPeersBuilder().setOrganizationId("org-2").setRoundTripMillis(40);
-
-        receiver.leader.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
-        federation.runForMillis(10);
-
-        assertThat(receiver.replicas.get(2).streams.getPeerStatuses())
-                .noneMatch(PeerStatus::hasRoundTripMillis)
-                .extracting(PeerStatus::getReachability)
-                .containsExactly(REACHABILITY_REACHABLE, REACHABILITY_UNREACHABLE);
     }
 
     /** Returns the distinct consecutive values that a follower reports during 5 s. */

@@ -13,6 +13,8 @@ import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,10 +65,16 @@ class ArchiveScrubTest extends TwoOrganizationScenario {
     void theBackgroundPassFindsDamageWithoutARequest() {
         participant.getReplicas().forEach(this::damageFirstBlock);
 
-        simulation.runFor(ofMinutes(11));
+        // The replicas then rebuild the block, so the damage shows only for a while.
+        Set<SimulatedReplica> reportingReplicas = new HashSet<>();
+        for (int seconds = 0; seconds < ofMinutes(11).toSeconds(); seconds += 10) {
+            simulation.runFor(ofSeconds(10));
+            participant.getReplicas().stream()
+                    .filter(replica -> replica.getStatus().getWaitReason().contains("archive is damaged"))
+                    .forEach(reportingReplicas::add);
+        }
 
-        assertThat(participant.getReplicas())
-                .allMatch(replica -> replica.getStatus().getWaitReason().contains("archive"));
+        assertThat(reportingReplicas).containsAll(participant.getReplicas());
     }
 
     @Test
