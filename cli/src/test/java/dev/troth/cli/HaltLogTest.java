@@ -37,6 +37,9 @@ class HaltLogTest {
     private static Process startProgram(Path directory, String outputState) throws IOException {
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        // Without the launcher's options, the JVM itself writes warnings to the blocked output.
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--sun-misc-unsafe-memory-access=allow",
                         "-cp",
                         System.getProperty("java.class.path"),
                         HaltingProgram.class.getName(),
