@@ -48,5 +48,9 @@ that a faulty peer could then put invalid `later_headers` on an accepted slice, 
 The former test of 300 blocks still failed, for two reasons. Requests advanced one height every 250 ms, so the first block's turn came only after 75 s; they now restart
 after a rebuild. And its Raft logs of 16 to 64 entries had discarded the inputs. With the default log it passes. The test now keeps the blocks in the second replica's log.
 
+**Linking was too frequent.** At first only a replica whose pipeline waited for a block collected signatures. A block below every checkpoint was therefore linked although
+all keys existed. If it had a stream's last message, no slice could carry that message until another followed, and `backup create` of 0.3.0 rejected the archive.
+A rebuilding replica now offers its headers in `uncertified_headers` too, and collects the signatures, which members of 0.3.0 also send.
+
 **Limits.** The replay takes time in proportion to the history, and stops if two states do not fit in the heap. Links grow with the square of a range's length, so one has
 at most 2,048 headers. The last block of an epoch cannot be linked, because only its signatures authorize the next keys. Verifiers of 0.3.0 reject a linked certificate.

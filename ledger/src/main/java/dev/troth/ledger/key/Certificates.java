@@ -68,7 +68,8 @@ public final class Certificates {
             throw createFailure(
                     organizationId, header, "it has " + signatureCount + " of the " + quorum + " required signatures");
         }
-        ByteString signedHeader = followLink(header, certificate);
+        verifyLink(header, certificate);
+        ByteString signedHeader = getSignedHeader(certificate);
         Set<Integer> signers = new HashSet<>();
         for (ReplicaSignature signature : certificate.getSignaturesList()) {
             int index = signature.getMemberIndex();
@@ -115,7 +116,13 @@ public final class Certificates {
     }
 
     /** Returns the header that the signatures must cover. */
-    private static ByteString followLink(BlockHeader first, Certificate certificate) throws VerificationException {
+    public static ByteString getSignedHeader(Certificate certificate) {
+        return certificate.getLaterHeadersCount() == 0
+                ? certificate.getHeader()
+                : certificate.getLaterHeadersList().getLast();
+    }
+
+    private static void verifyLink(BlockHeader first, Certificate certificate) throws VerificationException {
         ByteString lastBytes = certificate.getHeader();
         BlockHeader last = first;
         for (ByteString bytes : certificate.getLaterHeadersList()) {
@@ -129,7 +136,6 @@ public final class Certificates {
             lastBytes = bytes;
             last = next;
         }
-        return lastBytes;
     }
 
     private static VerificationException createFailure(String organizationId, BlockHeader header, String reason) {

@@ -240,7 +240,8 @@ final class RollbackDetector {
                 .flatMap(signature -> IntStream.range(0, keySet.getMembersCount())
                         .mapToObj(index ->
                                 signature.toBuilder().setMemberIndex(index).build()))
-                .anyMatch(signature -> Certificates.isValidSignature(keySet, certificate.getHeader(), signature));
+                .anyMatch(signature ->
+                        Certificates.isValidSignature(keySet, Certificates.getSignedHeader(certificate), signature));
     }
 
     private boolean isArchived(long height, Certificate certificate) {

@@ -144,12 +144,14 @@ public final class Replica implements ReplicaService {
         scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair, log);
         history = new ArchivedHistory(
                 archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
+        BlockSigner signer = new BlockSigner(replicaId, config.signingKeys());
         rebuilder = new BlockRebuilder(
                 environment,
                 history,
                 repair,
                 log,
                 transfers,
+                signer,
                 new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
         checkpoints = new CheckpointWriter(stages, store, history);
         peers = new PeerStreams(
@@ -161,7 +163,6 @@ public final class Replica implements ReplicaService {
                 history,
                 store,
                 config.signingKeys());
-        BlockSigner signer = new BlockSigner(replicaId, config.signingKeys());
         var barrier = new EpochEndBarrier(stages.publish(), history, this::publishBlock);
         certifier = new Certifier(stages.publish(), links, signer, executor.getLoadedHeight(), barrier::onCertified);
         certificates = new CertificateFetcher(certifier, transfers, history);
@@ -257,12 +258,14 @@ public final class Replica implements ReplicaService {
 
     public void start() {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
-        BlockTransferServer transferServer = new BlockTransferServer(transferExecutor, links, history, log, certifier);
+        BlockTransferServer transferServer =
+                new BlockTransferServer(transferExecutor, links, history, log, certifier, rebuilder);
         registerHandler(GroupChannel.CERTIFICATION, BlockSignature.parser(), Runnable::run, (senderId, message) -> {
             if (message.hasUnsignedUntilMillis()) {
                 stages.publish().execute(() -> overdueEffects.onReport(senderId, message));
             } else {
                 certifier.onSignature(message);
+                rebuilder.onSignature(message);
             }
         });
         var keyHistory = new KeyHistoryExchange(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
 import dev.troth.proto.Certificate;
@@ -45,6 +47,21 @@ class RetiredKeysTest {
         sender.rotateFirstKey();
 
         restartWithEvidenceOfAnOlderRelease();
+
+        assertThat(follower.haltCauses).hasSize(1);
+    }
+
+    @Test
+    void haltsForALinkedCertificateWithCurrentSigners() {
+        Certificate first = signConflictingFirstBlock();
+        Certificate second = signHeader(Certificates.getTrustedHeader(first).toBuilder()
+                .setHeight(2)
+                .setPreviousHash(Hashes.hashHeader(first.getHeader()))
+                .build()
+                .toByteString());
+
+        connectToFollower().send(createDispute(Certificates.linkHeader(first.getHeader(), second)));
+        federation.runForMillis(1_000);
 
         assertThat(follower.haltCauses).hasSize(1);
     }
@@ -208,10 +225,13 @@ class RetiredKeysTest {
     }
 
     private Certificate signConflictingFirstBlock() {
-        ByteString header = sender.blocks.getFirst().sealed().getHeader().toBuilder()
+        return signHeader(sender.blocks.getFirst().sealed().getHeader().toBuilder()
                 .setTimeMillis(1)
                 .build()
-                .toByteString();
+                .toByteString());
+    }
+
+    private Certificate signHeader(ByteString header) {
         Certificate.Builder certificate = Certificate.newBuilder().setHeader(header);
         for (int index = 0; index < 2; index++) {
             certificate
@@ -260,17 +280,17 @@ class RetiredKeysTest {
                 .toList();
     }
 
-    private ByteString createDispute() {
+    private ByteString createDispute(Certificate certificate) {
         return StreamRequest.newBuilder()
                 .setSender(sender.id)
                 .setReceiver(receiver.id)
-                .setDisputedCertificate(signConflictingFirstBlock())
+                .setDisputedCertificate(certificate)
                 .build()
                 .toByteString();
     }
 
     private void repeatDisputeForOneSecond(Connection connection) {
-        ByteString request = createDispute();
+        ByteString request = createDispute(signConflictingFirstBlock());
         for (int index = 0; index < 50; index++) {
             connection.send(request);
             federation.runForMillis(20);

@@ -8,14 +8,13 @@ import dev.troth.core.store.StateStore;
 import dev.troth.ledger.archive.HeightRange;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.ArchivedBlock;
-import dev.troth.proto.Certificate;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of the history from block 1, in a scratch store, that computes a range of damaged blocks from their inputs. */
@@ -28,7 +27,7 @@ final class BlockRebuild {
     private final Map<Long, ByteString> headerHashes = new ConcurrentHashMap<>();
 
     /** The last ones of the range. */
-    private final NavigableMap<Long, ArchivedBlock> blocks = new TreeMap<>();
+    private final NavigableMap<Long, RebuiltBlock> blocks = new ConcurrentSkipListMap<>();
 
     private long inputBytes;
     private long blockBytes;
@@ -94,8 +93,8 @@ final class BlockRebuild {
         return headerHashes.get(height);
     }
 
-    /** Returns the retained blocks by height, without signatures. The caller may remove them. */
-    NavigableMap<Long, ArchivedBlock> getBlocks() {
+    /** Returns the retained blocks by height, in a thread-safe map. The caller may remove them. */
+    NavigableMap<Long, RebuiltBlock> getBlocks() {
         return blocks;
     }
 
@@ -105,8 +104,7 @@ final class BlockRebuild {
             blockBytes -=
                     Objects.requireNonNull(blocks.pollFirstEntry()).getValue().getSerializedSize();
         }
-        ArchivedBlock block = sealed.toArchived(
-                Certificate.newBuilder().setHeader(sealed.getHeaderBytes()).build());
+        var block = new RebuiltBlock(sealed);
         blocks.put(sealed.getHeight(), block);
         blockBytes += block.getSerializedSize();
     }

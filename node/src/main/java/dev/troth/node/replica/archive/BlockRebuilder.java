@@ -6,12 +6,13 @@ import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.archive.HeightRange;
-import dev.troth.ledger.key.Certificates;
+import dev.troth.node.replica.certification.BlockSigner;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
-import dev.troth.proto.Certificate;
+import dev.troth.proto.BlockSignature;
+import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferResponse;
 import java.time.Duration;
@@ -19,13 +20,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs the blocks that no replica has intact, from the inputs in a Raft log. {@link CertificateRecovery} signs their headers
- * for a replica that waits for them. A block that gets no new certificate that way is linked to the next block's.
+ * Repairs the blocks that no replica has intact, from the inputs in a Raft log. A replica that asks for one gets its header, and
+ * signs it in {@link CertificateRecovery}. A block that no majority signs again is linked to the next block's certificate.
  */
 public final class BlockRebuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockRebuilder.class);
@@ -46,6 +48,7 @@ public final class BlockRebuilder {
     private final ArchiveRepair repair;
     private final ReplicatedLog log;
     private final BlockTransferClient transfers;
+    private final BlockSigner signer;
     private final long maxChargedBytes;
     private final Supplier<SerialExecutor> executor;
     private final AtomicBoolean active = new AtomicBoolean();
@@ -62,12 +65,14 @@ public final class BlockRebuilder {
             ArchiveRepair repair,
             ReplicatedLog log,
             BlockTransferClient transfers,
+            BlockSigner signer,
             long maxChargedBytes) {
         this.environment = environment;
         this.history = history;
         this.repair = repair;
         this.log = log;
         this.transfers = transfers;
+        this.signer = signer;
         this.maxChargedBytes = maxChargedBytes;
         this.executor = Suppliers.memoize(() -> environment.createExecutor("rebuild"));
     }
@@ -106,6 +111,34 @@ public final class BlockRebuilder {
     ByteString findHeaderHash(long height) {
         BlockRebuild rebuild = verified;
         return rebuild == null ? null : rebuild.findHeaderHash(height);
+    }
+
+    /** Returns consecutive headers of the rebuilt blocks that wait for signatures. Thread-safe. */
+    List<ByteString> listPendingHeaders(long firstHeight, int maxCount) {
+        BlockRebuild rebuild = verified;
+        return rebuild == null
+                ? List.of()
+                : LongStream.range(firstHeight, firstHeight + maxCount)
+                        .mapToObj(rebuild.getBlocks()::get)
+                        .takeWhile(Objects::nonNull)
+                        .map(RebuiltBlock::getHeaderBytes)
+                        .toList();
+    }
+
+    /** Thread-safe. */
+    public void onSignature(BlockSignature message) {
+        BlockRebuild rebuild = verified;
+        RebuiltBlock block = rebuild == null ? null : rebuild.getBlocks().get(message.getHeight());
+        if (block != null) {
+            executor.get().execute(() -> addSignature(message.getHeight(), block, message.getSignature()));
+        }
+    }
+
+    private void addSignature(long height, RebuiltBlock block, @Nullable ReplicaSignature signature) {
+        ArchivedBlock certified = signature == null ? null : block.addSignature(signature);
+        if (certified != null) {
+            repair.repairRun(height, List.of(certified), "its execution, with new signatures");
+        }
     }
 
     private void readLoggedInputs(BlockRebuild rebuild) {
@@ -177,6 +210,9 @@ public final class BlockRebuilder {
         long height = rebuild.getRange().lastHeight();
         if (Objects.equals(rebuild.findHeaderHash(height), history.findHeaderHash(height))) {
             verified = rebuild;
+            rebuild.getBlocks()
+                    .forEach((blockHeight, block) -> addSignature(
+                            blockHeight, block, signer.signHeader(block.getKeySet(), block.getHeaderBytes())));
             linkOnceRepairStops(rebuild, -1, Duration.ZERO);
         } else {
             LOGGER.error("The rebuilt header at height={} is not linked to the certified history", height);
@@ -204,19 +240,20 @@ public final class BlockRebuilder {
     }
 
     /** Returns whether the block at {@code height} is intact afterwards. */
-    private boolean linkBlock(long height, ArchivedBlock block) {
+    private boolean linkBlock(long height, RebuiltBlock block) {
         if (history.findBlock(height) != null) {
             return true;
         }
         ArchivedBlock next = height < history.getCertifiedHeight() ? history.findBlock(height + 1) : null;
         if (next == null
                 || next.getCertificate().getLaterHeadersCount() >= MAX_LATER_HEADER_COUNT
-                || Certificates.getTrustedHeader(block.getCertificate()).hasNextKeySet()) {
+                || block.isEpochEnd()) {
             return false;
         }
-        Certificate linked = Certificates.linkHeader(block.getCertificate().getHeader(), next.getCertificate());
         repair.repairRun(
-                height, List.of(block.toBuilder().setCertificate(linked).build()), "its execution");
+                height,
+                List.of(block.linkToCertificate(next.getCertificate())),
+                "its execution, with a linked certificate");
         return true;
     }
 

@@ -16,6 +16,7 @@ import dev.troth.proto.TransferTraffic;
 import dev.troth.protocol.ApiException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class BlockTransferServer {
     private final ArchivedHistory history;
     private final ReplicatedLog log;
     private final Certifier certifier;
+    private final BlockRebuilder rebuilder;
     private final Map<Requester, ChunkedBlock> chunkedBlocks = new HashMap<>();
 
     private record Requester(String replicaId, TransferPurpose purpose) {}
@@ -51,11 +53,13 @@ public final class BlockTransferServer {
             GroupLinks links,
             ArchivedHistory history,
             ReplicatedLog log,
-            Certifier certifier) {
+            Certifier certifier,
+            BlockRebuilder rebuilder) {
         this.links = links;
         this.history = history;
         this.log = log;
         this.certifier = certifier;
+        this.rebuilder = rebuilder;
         executor.repeat(CHUNKED_BLOCK_RETENTION, chunkedBlocks::clear);
     }
 
@@ -78,8 +82,12 @@ public final class BlockTransferServer {
                 chunkedBlocks.put(requester, chunked);
             }
         } else if (request.getPurpose() == TransferPurpose.TRANSFER_PURPOSE_REPAIR && response.getBlocksCount() == 0) {
+            List<ByteString> headers =
+                    certifier.listPendingHeaders(request.getFirstHeight(), request.getMaxBlockCount());
             response.addAllUncertifiedHeaders(
-                    certifier.listPendingHeaders(request.getFirstHeight(), request.getMaxBlockCount()));
+                    headers.isEmpty()
+                            ? rebuilder.listPendingHeaders(request.getFirstHeight(), request.getMaxBlockCount())
+                            : headers);
         }
         links.send(
                 replicaId,

@@ -29,8 +29,7 @@ public final class BlockSigner {
         return signHeader(block.getSigningKeySet(), block.getHeaderBytes());
     }
 
-    @Nullable
-    ReplicaSignature signHeader(KeySet keySet, ByteString headerBytes) {
+    public @Nullable ReplicaSignature signHeader(KeySet keySet, ByteString headerBytes) {
         return signAsMember(keySet, key -> key.signHeader(headerBytes));
     }
 

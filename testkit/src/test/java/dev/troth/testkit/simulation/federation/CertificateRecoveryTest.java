@@ -100,10 +100,7 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         long position = getArchiveSize(storage);
         lagging.getMachine().stallThreads("archive"::equals, ofSeconds(60));
         // The home gets the damaged block's message only after the repair.
-        simulation
-                .getNetwork()
-                .setFrameInterceptor((from, to, frame) ->
-                        from.getOrganizationId().equals(to.getOrganizationId()) ? List.of(frame) : List.of());
+        disconnectOrganizations();
         call(participant.findLeader(), openRound("round", 1, ofMinutes(30)));
         rotateKeys();
         appendCheckpoint();
@@ -125,22 +122,43 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
     void repairsABlockThatIsDamagedBelowBothCheckpoints() throws VerificationException {
         simulation.runFor(ofSeconds(3));
         long height = participant.getCertifiedHeight() + 1;
-        List<Runnable> faults = new ArrayList<>();
-        for (SimulatedReplica replica : participant.getReplicas().subList(0, 2)) {
-            SimulatedStorage storage = replica.getMachine().getStorage();
-            long position = getArchiveSize(storage);
-            faults.add(() -> storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position + 100));
-        }
+        Runnable damage = prepareDamageOfNextBlock();
         appendBlocks(3);
         appendCheckpoint();
 
-        restartWithoutThirdReplica(() -> faults.forEach(Runnable::run));
+        restartWithoutThirdReplica(damage);
         for (SimulatedReplica replica : participant.getReplicas()) {
             assertThatThrownBy(() -> replica.getHistory().readBlock(height)).isInstanceOf(ApiException.class);
         }
         simulation.runFor(ofSeconds(60));
 
         assertArchivesAreComplete();
+    }
+
+    /** No slice ends with a linked certificate, and release 0.3.0 verifies none. */
+    @Test
+    void signsARebuiltBlockThatHasTheLastMessageOfAStream() {
+        simulation.runFor(ofSeconds(3));
+        long height = participant.getCertifiedHeight() + 1;
+        Runnable damage = prepareDamageOfNextBlock();
+        disconnectOrganizations();
+        call(participant.findLeader(), openRound("round", 1, ofMinutes(30)));
+        assertThat(participant.findLeader().getHistory().readBlock(height).getOutgoingList())
+                .isNotEmpty();
+        appendCheckpoint();
+
+        restartWithoutThirdReplica(() -> {
+            damage.run();
+            simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
+        });
+        simulation.runFor(ofSeconds(60));
+
+        assertThat(home.findLeader().getStatus().getPeers(0).getReceivedCount())
+                .isEqualTo(participant.findLeader().getStatus().getPeers(0).getSentCount());
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            assertThat(replica.getHistory().readBlock(height).getCertificate().getLaterHeadersList())
+                    .isEmpty();
+        }
     }
 
     /** With 300 blocks, the headers that wait for a certificate reach no intact block. */
@@ -188,6 +206,23 @@ class CertificateRecoveryTest extends TwoOrganizationScenario {
         }
         assertThat(home.findLeader().getStatus().getPeers(0).getReceivedCount())
                 .isEqualTo(participant.findLeader().getStatus().getPeers(0).getSentCount());
+    }
+
+    private Runnable prepareDamageOfNextBlock() {
+        List<Runnable> faults = new ArrayList<>();
+        for (SimulatedReplica replica : participant.getReplicas().subList(0, 2)) {
+            SimulatedStorage storage = replica.getMachine().getStorage();
+            long position = getArchiveSize(storage);
+            faults.add(() -> storage.corruptByte(DIRECTORY_NAME, SEGMENT_NAME, position + 100));
+        }
+        return () -> faults.forEach(Runnable::run);
+    }
+
+    private void disconnectOrganizations() {
+        simulation
+                .getNetwork()
+                .setFrameInterceptor((from, to, frame) ->
+                        from.getOrganizationId().equals(to.getOrganizationId()) ? List.of(frame) : List.of());
     }
 
     private void restartWithoutThirdReplica(Runnable damage) {
