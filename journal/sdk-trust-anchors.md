@@ -52,4 +52,11 @@ are stolen. The client receives the same bytes as before the removals, so [only 
 **Load.** The request takes no token, and costs each member one signature. A replica forwards at most 1,024 in 500 ms. Beyond that it answers with its own
 attestation, and the client combines several. Refusing instead would let an anonymous flood lock every client out.
 
+**Cost.** Three replicas and a Java client on 4 cores of a machine at a load average of 140, so the figures are noisy. Seven alternating runs, median (range) in ms:
+
+| | Without the check | With it |
+| --- | --- | --- |
+| A new client's first `getStatus` | 25 (19 to 34) | 38 (24 to 57) |
+| `getStatus` after its replica is paused | 517 (511 to 552) | 538 (507 to 563) |
+
 **Tests.** `TrustTest`, `test_membership.py`, and `RemovedReplicaTest` on real replicas.
