@@ -1,0 +1,23 @@
+# Pinning rules version 3
+
+**Problem.** The compatibility tests passed with all 29 features of version 3 switched off. Version 4 rewrites code beside them, so a
+change of version 3's output would have gone unnoticed until a released log failed to replay.
+
+**What is pinned.** The unchanged main code of 843f1749 wrote all of these:
+
+| Test | Holds |
+| --- | --- |
+| `ReleasedOutputTest` | 15 checksums of 150 seeds: three workloads, starting at each version, two of them also with faulty peers |
+| `FixturesTest` | The archives and bundles `rules-3`, `rules-3-closing` and `rules-2-to-3` |
+| `ReleasedDataTest` | Six replicas' Raft logs, archives and RocksDB |
+| `ReleasedBackupTest` | A backup from real processes, across a key rotation and with a decline |
+| `WireSchemaTest` | The fields of blocks and messages |
+
+**Check.** Each feature was switched off alone, and up to 1,350 runs of the workloads without faulty peers were compared.
+
+The guess that the checksums would notice nearly every feature was wrong. They notice every closing rule, the rarest after 413 runs
+(`LOST_ACTIVATIONS`) and 363 (`CAP_SUBSET_SEARCH`). They miss what needs an overload, a second subject or a token: `PERMISSION_BEFORE_STATE`,
+`RECENT_TIMERS`, `ROUND_BUDGET_RESERVE`, `STALL_BLOCKS`, `THROTTLED_TIMERS`, `RETIRED_ROW_BUDGET`, `BOUNDED_VOTE_BYTES` and `AUTHENTICATED_ADMISSIONS`.
+
+`keepsTheFeaturesOfTheRelease` therefore pins the number of features of each version. That catches a feature that moves, but not a changed
+limit inside one of those. They have only behavioral tests, so a change to the scheduler needs a checksum of an overloaded workload first.
