@@ -15,9 +15,10 @@ change of version 3's output would have gone unnoticed until a released log fail
 
 **Check.** Each feature was switched off alone, and up to 1,350 runs of the workloads without faulty peers were compared.
 
-The guess that the checksums would notice nearly every feature was wrong. They notice every closing rule, the rarest after 413 runs
-(`LOST_ACTIVATIONS`) and 363 (`CAP_SUBSET_SEARCH`). They miss what needs an overload, a second subject or a token: `PERMISSION_BEFORE_STATE`,
-`RECENT_TIMERS`, `ROUND_BUDGET_RESERVE`, `STALL_BLOCKS`, `THROTTLED_TIMERS`, `RETIRED_ROW_BUDGET`, `BOUNDED_VOTE_BYTES` and `AUTHENTICATED_ADMISSIONS`.
+The guess that the checksums would notice nearly every feature was wrong. They notice 20, including every closing rule, the rarest after 413 runs
+(`LOST_ACTIVATIONS`) and 363 (`CAP_SUBSET_SEARCH`). They miss what needs an overload, a second subject, a token or a budget of version 1: `PERMISSION_BEFORE_STATE`,
+`RECENT_TIMERS`, `ROUND_BUDGET_RESERVE`, `STALL_BLOCKS`, `THROTTLED_TIMERS`, `RETIRED_ROW_BUDGET`, `BOUNDED_VOTE_BYTES`, `AUTHENTICATED_ADMISSIONS`
+and `DISCARDED_ENERGY_OVERDRAWS`.
 
 `keepsTheFeaturesOfTheRelease` therefore pins the number of features of each version. That catches a feature that moves, but not a changed
 limit inside one of those. They have only behavioral tests, so a change to the scheduler needs a checksum of an overloaded workload first.

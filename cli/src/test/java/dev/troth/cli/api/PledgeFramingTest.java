@@ -72,7 +72,7 @@ class PledgeFramingTest {
                                 .setDeadlineMillis(deadlineMillis)
                                 .setWindow(Window.newBuilder()
                                         .setStartMillis(deadlineMillis)
-                                        .setEndMillis(deadlineMillis + 1_000))))
+                                        .setEndMillis(deadlineMillis + 60_000))))
                 .assertOk();
     }
 
