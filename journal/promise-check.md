@@ -267,3 +267,21 @@ version were caught.
 
 At this fault rate an organization often lacks a ready majority. Of the benchmark's timely pledges, 66.7% were acknowledged
 and the rest were refused. The slowest answer took 48.2 s.
+
+## Rules version 4
+
+The first run on version 4 had 149 violations in 129 rounds. All were the checker's: it looked for votes and confirmations (117), and took a
+notice's `remaining_kw` for an upper bound (32). Reading the rules found more assumptions that no longer hold, but that fail only rarely.
+
+| Assumption | Replacement |
+| --- | --- |
+| The dispositions determine the selection | Pledges that need each other can each fit a claim that they exceed together. The checker replays the claims from the bundle, and enumerates every subset. The old check still applies to all other rounds |
+| Only a commitment or a firm hold makes a pledge `CAPACITY_TAKEN` | In a finalization, so does a rival's logged intent, or its request once the claim no longer waits. This promise is weaker in version 4. The bound for an abort is unchanged |
+| `decide_by` does not shorten grace | It does, by the cutoff rule |
+| A withdrawal frees its capacity | An early grant can stay until the outcome |
+
+One loss of coverage caused no violation. Version 4 refused half of the notice rounds for their short windows, and the checker accepted every 400 of an opening
+as a late one. It now requires a cause, and the workload opens those rounds again with valid terms.
+
+A test of `remaining_kw` against the final figure cannot find an overstatement, because later declines lower that figure. The checker instead recomputes
+the bound from each figure of the home and the owner's cancellations up to that notice.

@@ -15,6 +15,7 @@ from views import (
     get_summary,
     get_terms,
     is_decided,
+    is_from_version_4,
     parse_window,
     select_fields,
 )
@@ -96,7 +97,7 @@ def check_stale_tokens(history: History) -> Iterator[str]:
 
 
 def check_cancellations(history):
-    """A cancellation is refused only by a round that is decided otherwise, or that is closing and then finalizes."""
+    """A cancellation is refused only by a round that is decided otherwise, or before version 4 by one that will finalize."""
     reads = group_by(history.get_successes("read_round"), lambda entry: (entry["round"], entry["organization"]))
     for entry in (each for each in get_known_results(history, "cancel_round") if each["status"] != 200):
         round_id = entry["round"]
@@ -108,7 +109,7 @@ def check_cancellations(history):
             each["sent_at"] > entry["received_at"] and not each.get("stale") and not is_decided(each)
             for each in reads[round_id, entry["organization"]]
         )
-        if was_undecided and outcome.get("status") != "FINALIZED":
+        if was_undecided and (is_from_version_4(outcome) or outcome.get("status") != "FINALIZED"):
             yield f"{round_id} refused a cancellation while it was undecided, and is {outcome.get('status')}"
 
 

@@ -29,12 +29,14 @@ DISPOSITIONS = (
 )
 EFFECT_RESPONSES = {1: "ACKNOWLEDGED", 2: "DECLINED", 3: "EXPIRED"}
 
+decode_cause = create_decoder({1: ("message", decode_message_proof), 2: ("batch_index", int)})
 decode_block = create_decoder(
     {
         1: ("certificate", decode_certificate),
         2: ("runs", [decode_message_proof]),
-        3: ("causes", [create_decoder({1: ("message", decode_message_proof), 2: ("batch_index", int)})]),
+        3: ("causes", [decode_cause]),
         4: ("batches", [decode_batch_proof]),
+        5: ("probe_answers", [decode_cause]),
     }
 )
 decode_key_history = create_decoder({1: ("organization_id", bytes.decode), 2: ("epoch_ends", [decode_certificate])})
@@ -51,6 +53,30 @@ decode_dispositions = create_decoder(
         3: ("details", [create_decoder({1: ("number", int), 3: ("deferred", bool)})]),
     }
 )
+decode_answer = create_decoder({1: ("request_time_millis", int)})
+decode_stream_message = create_decoder({27: ("probe_answer", decode_answer)})
+decode_freshness = create_decoder(
+    {
+        1: ("organization_id", bytes.decode),
+        2: ("request_time_millis", int),
+        3: ("round_trip_millis", int),
+        4: ("answer_sequence", int),
+    }
+)
+CLAIM_SCHEMA = {1: ("resource", bytes.decode), 2: ("sequence", int)}
+decode_grant_request = create_decoder(
+    {**CLAIM_SCHEMA, 3: ("keep_kw", int), 4: ("requested_kw", int), 5: ("intended_kw", int)}
+)
+decode_grant_report = create_decoder(
+    {
+        **CLAIM_SCHEMA,
+        3: ("granted_kw", int),
+        5: ("expected_kw", int),
+        6: ("attainable_kw", int),
+        7: ("waiting", bool),
+        8: ("early", bool),
+    }
+)
 decode_event = create_decoder(
     {
         1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
@@ -59,6 +85,7 @@ decode_event = create_decoder(
         6: ("votes_requested", decode_numbers),
         7: ("votes_received", create_decoder({1: ("ready", decode_packed_varints), 5: ("request_time_millis", int)})),
         8: ("locks_released", decode_numbers),
+        11: ("parked", bytes),
         12: (
             "decided",
             create_decoder({1: ("summary", decode_outcome_summary), 2: ("dispositions", decode_dispositions)}),
@@ -69,12 +96,17 @@ decode_event = create_decoder(
         16: ("effect_reported", create_decoder({1: ("number", int), 2: ("response", EFFECT_RESPONSES.get)})),
         18: ("precommitted", decode_numbers),
         19: ("confirmation_requested", decode_organization_ids),
-        20: ("confirmed", create_decoder({1: ("request_time_millis", int)})),
+        20: ("confirmed", decode_answer),
         21: ("confirmation_timed_out", bytes),
         22: ("activation_applied", decode_numbers),
-        23: ("notice_sent", create_decoder({2: ("numbers", decode_packed_varints)})),
+        23: ("notice_sent", create_decoder({1: ("remaining_kw", int), 2: ("numbers", decode_packed_varints)})),
         24: ("previous_hash", bytes),
         25: ("asked_early", decode_organization_ids),
+        26: ("grants_requested", create_decoder({1: ("requests", [decode_grant_request])})),
+        27: ("grants_reported", create_decoder({1: ("reports", [decode_grant_report])})),
+        28: ("readiness_changed", create_decoder({1: ("ready", bool)})),
+        40: ("freshness", [decode_freshness]),
+        41: ("warning_sent", create_decoder({1: ("assured_kw", int)})),
     }
 )
 decode_run = create_decoder(
@@ -97,17 +129,31 @@ def select_key_history(key_histories: dict[str, list[dict]], certificate: dict) 
 
 
 def verify_causes(receipt_verifier, key_histories, block, events, home_id):
-    """Adds the certified message to each `cause` of `events`."""
-    locations = [event["cause"] for event in events if "cause" in event]
-    for location, cause in zip(locations, block.get("causes", []), strict=True):
+    """Adds the certified message to each `cause` of `events`, and verifies the probe answers that they rest on."""
+
+    def verify_message(cause: dict, sender: str, sequence: int) -> bytes:
         batch = block["batches"][cause.get("batch_index", 0)]
         key_history = select_key_history(key_histories, batch["certificate"])
         receipt = {"message": cause["message"], "batch": {**batch, "key_history": key_history}}
         certified = receipt_verifier.verify_receipt(receipt)
-        proven = (certified.sender, certified.receiver, certified.sequence)
-        claimed = (location["sender"], home_id, location.get("sequence", 0))
+        proven, claimed = (certified.sender, certified.receiver, certified.sequence), (sender, home_id, sequence)
         require(proven == claimed, f"a cause proves (sender, receiver, sequence)={proven}, expected {claimed}")
-        location["message"] = certified.message
+        return certified.message
+
+    locations = [event["cause"] for event in events if "cause" in event]
+    for location, cause in zip(locations, block.get("causes", []), strict=True):
+        location["message"] = verify_message(cause, location["sender"], location.get("sequence", 0))
+    peers = [
+        peer
+        for event in events
+        if "decided" in event or "activated" in event
+        for peer in event.get("freshness", [])
+        if "request_time_millis" in peer
+    ]
+    for peer, cause in zip(peers, block.get("probe_answers", []), strict=True):
+        message = decode_stream_message(verify_message(cause, peer["organization_id"], peer.get("answer_sequence", 0)))
+        proven_millis = message["probe_answer"]["request_time_millis"]
+        require(proven_millis == peer["request_time_millis"], f"request_time_millis={proven_millis} contradicts {peer}")
 
 
 def verify_bundle(receipt_verifier, round_id, content):

@@ -20,6 +20,7 @@ from views import (
     get_energy_kwh,
     get_limit_kw,
     is_decided,
+    is_from_version_4,
     parse_window,
 )
 
@@ -79,6 +80,13 @@ def create_holds(history: History) -> dict[str, list[Hold]]:
             if "disposition" in each["response"] or each["response"].get("status") in ("WITHDRAWN", "REFUSED")
         ]
         closing_at, held_until = history.get_deadline(round_id) - CLOCK_TOLERANCE_SECONDS, -math.inf
+        # A withdrawal leaves an early grant, at most until the outcome.
+        if (
+            (listed.get("disposition"), request["escrow"]) == ("WITHDRAWN", "SHARED")
+            and is_from_version_4(history.outcomes[round_id])
+            and find_first_time(resolutions) > closing_at
+        ):
+            resolutions = []
         if listed:
             resolutions += decisions[round_id, get_organization_id(pledge_id)]
             held_until = min(closing_at, find_first_time(releases[pledge_id] + releases[round_id], "sent_at"))

@@ -2,11 +2,13 @@
 """Checks a recorded history against each promise. The exit status is 0 only if none is violated."""
 
 import argparse
+import importlib
 import sys
 from collections import Counter
 from pathlib import Path
 
 import api_checks
+import assurance_checks
 import capacity_checks
 import checks
 import clearing_checks
@@ -20,12 +22,13 @@ import planted_errors  # noqa: F401 (importing it registers the errors)
 import planted_notice_errors  # noqa: F401
 import refusal_checks
 import round_feed_checks
+import selection_checks
 from bundles import get_precommitted_numbers
 from client import get_error_code, parse_time
 from history import RESPONSE_OPERATIONS, History, load_entries
 from planting import run_planted_errors
 from receipts import ReceiptVerifier
-from views import CLOCK_TOLERANCE_SECONDS
+from views import CLOCK_TOLERANCE_SECONDS, is_from_version_4
 
 MAX_PRINTED_VIOLATIONS = 8
 CHECKS = [
@@ -38,11 +41,14 @@ CHECKS = [
     checks.check_verifiable,
     checks.check_liveness,
     clearing_checks.check_right_answers,
+    selection_checks.check_selections,
     merit_order_checks.check_merit_order,
     confirmation_checks.check_fresh_decisions,
     confirmation_checks.check_deferred_effects,
     notice_checks.check_declines,
     notice_checks.check_notices,
+    assurance_checks.check_remaining_kw,
+    assurance_checks.check_assured_kw,
     notice_checks.check_expiry,
     notice_checks.check_settlement,
     capacity_checks.check_admissions,
@@ -143,6 +149,8 @@ def main():
             flush=True,
         )
     if options.plant_errors:
+        has_version_4 = any(map(is_from_version_4, history.outcomes.values()))
+        importlib.import_module("planted_version_4_errors" if has_version_4 else "planted_precommit_errors")
         for error_name, check_name, is_caught in run_planted_errors(history, entries, known_violations):
             failure_count += not is_caught
             print(f"{error_name}: {'caught' if is_caught else 'MISSED'} by {check_name}", flush=True)

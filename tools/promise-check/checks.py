@@ -17,6 +17,7 @@ from views import (
     get_terms,
     get_waited_seconds,
     is_decided,
+    is_window_too_short,
     parse_window,
     select_fields,
 )
@@ -268,6 +269,14 @@ def check_verifiable(history):
             yield f"{entry['command']} exited with {entry['exit_status']}: {entry['output']}"
 
 
+def is_invalid_opening(entry: dict) -> bool:
+    """An outage can delay an open_round past its own deadline."""
+    return entry["operation"] == "open_round" and (
+        is_window_too_short(entry["request"])
+        or entry["received_at"] > parse_time(entry["request"]["deadline"]) - CLOCK_TOLERANCE_SECONDS
+    )
+
+
 def check_liveness(history):
     """Promise 8: faults only delay. Afterwards every round is settled, no escrow is left, and no replica has halted."""
     if not history.effects:
@@ -302,8 +311,6 @@ def check_liveness(history):
         *RESPONSE_OPERATIONS,
         "revoke_token",
     ):
-        # An outage can delay an open_round past its own deadline.
-        is_late_opening = entry["operation"] == "open_round" and entry["status"] == 400
-        is_expected = is_late_opening or (entry["status"] == 400 and may_name_ended_pledge(history, entry))
+        is_expected = entry["status"] == 400 and (is_invalid_opening(entry) or may_name_ended_pledge(history, entry))
         if entry["status"] in (400, 401, 403, 500) and not is_expected:
             yield f"a valid {entry['operation']} at {entry['organization']} returned {entry['response']}"

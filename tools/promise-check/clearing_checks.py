@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from claims import ClaimLimits, replay_claims
 from history import History, group_by
 from oracle import Member, get_total_kw, solve_conditions
 from views import (
@@ -44,19 +45,33 @@ def get_called_members(history: History, outcome: dict) -> dict[str, Member]:
     return select_called(create_members(history, outcome, ()), outcome)
 
 
+def get_selected_ids(outcome: dict) -> set[str]:
+    dispositions = ("COMMITTED", "SURPLUS") if "cap_kw" in outcome else ("COMMITTED",)
+    return {each["id"] for each in outcome["pledges"] if each.get("disposition") in dispositions}
+
+
+def solve_available(history: History, outcome: dict) -> tuple[dict[str, Member], list[str]]:
+    """Returns the pledges that hold by their dispositions, and those among them that exceed their claim together.
+
+    Pledges of one claim that need each other may each fit, so none is CAPACITY_TAKEN. `check_selections` judges them.
+    """
+    unconfirmed = ("UNCONFIRMED",) if outcome["status"] == "FINALIZED" else ()
+    holding = solve_conditions(create_members(history, outcome, IMPOSSIBLE_DISPOSITIONS + unconfirmed))
+    return holding, ClaimLimits(history, outcome).list_contested_ids(holding)
+
+
 def find_outcome_errors(history, round_id, outcome):
     terms = history.round_terms[round_id]
     pledges = {pledge["id"]: pledge for pledge in outcome["pledges"]}
-    if outcome.get("abort_reason") == "TARGET_NOT_MET":
-        possible_kw = get_total_kw(solve_conditions(create_members(history, outcome, IMPOSSIBLE_DISPOSITIONS)))
+    holding, contested_ids = solve_available(history, outcome)
+    if outcome.get("abort_reason") == "TARGET_NOT_MET" and not contested_ids:
+        possible_kw = get_total_kw(holding)
         if not 0 < terms["target_kw"] - possible_kw == outcome.get("shortfall_kw"):
             yield f"shortfall_kw={outcome.get('shortfall_kw')}, but {possible_kw} of {terms['target_kw']} kW held"
     if outcome["status"] != "FINALIZED":
         return
-    holding = solve_conditions(create_members(history, outcome, (*IMPOSSIBLE_DISPOSITIONS, "UNCONFIRMED")))
-    selected = ("COMMITTED", "SURPLUS") if "cap_kw" in terms else ("COMMITTED",)
-    if holding.keys() != {key for key, pledge in pledges.items() if pledge.get("disposition") in selected}:
-        yield f"the pledges that are {selected} are not the greatest fixed point {sorted(holding)}"
+    if holding.keys() != get_selected_ids(outcome) and not contested_ids:
+        yield f"the selected pledges are not the greatest fixed point {sorted(holding)}"
     called = select_called(holding, outcome)
     for pledge in (pledges[key] for key in called):
         if not pledge.get("min_kw", pledge["kw"]) <= pledge["committed_kw"] <= pledge["kw"]:
@@ -65,6 +80,15 @@ def find_outcome_errors(history, round_id, outcome):
         yield "a condition is false at the called amounts"
     if not terms["target_kw"] <= outcome["committed_kw"] == get_total_kw(called):
         yield f"committed_kw={outcome['committed_kw']}, but {get_total_kw(called)} of {terms['target_kw']} kW is called"
+
+
+def may_lower_expected_kw(history: History, rival_id: str, pledge: dict) -> bool:
+    """A finalization may omit what a rival round intended, and what a rival requested once the claim no longer waits."""
+    claim = replay_claims(history, pledge["round_id"])[pledge["resource"]]
+    if history.outcomes[pledge["round_id"]]["status"] != "FINALIZED" or claim.expected_kw >= claim.attainable_kw:
+        return False
+    rival_claim = replay_claims(history, rival_id)[pledge["resource"]]
+    return rival_claim.was_intended or (rival_claim.was_requested and not claim.is_waiting)
 
 
 def could_be_taken(history, pledge, rival_requests):
@@ -77,7 +101,9 @@ def could_be_taken(history, pledge, rival_requests):
     for entry in rival_requests:
         may_consume = history.get_consumed_range(entry["pledge"])[1] > 0
         may_compete = may_consume or entry["request"]["escrow"] == "FIRM" or entry["round"] == pledge["round_id"]
-        if may_compete and compute_overlap_seconds(history.round_terms[entry["round"]]["window"], span):
+        if compute_overlap_seconds(history.round_terms[entry["round"]]["window"], span) and (
+            may_compete or may_lower_expected_kw(history, entry["round"], pledge)
+        ):
             demand_kw += entry["request"]["kw"]
     writes = history.resource_writes[pledge["resource"]]
     return demand_kw > min(get_limit_kw(each["request"], window) for each in writes)
@@ -92,6 +118,12 @@ def check_right_answers(history):
         max(each, key=lambda entry: entry["request"]["kw"]) for each in history.submissions.values() if each
     ]
     requests_by_resource = group_by(largest_requests, lambda entry: entry["request"]["resource"])
+    for outcome in history.outcomes.values():
+        is_within_grace = get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome)
+        if outcome["status"] == "ABORTED" or is_within_grace:
+            for pledge in (history.listed_pledges[each] for each in solve_available(history, outcome)[1]):
+                if not could_be_taken(history, pledge, requests_by_resource[pledge["resource"]]):
+                    yield f"the claim of {pledge['id']} exceeds its reported limit, but its capacity was free"
     for pledge_id, pledge in history.listed_pledges.items():
         disposition = pledge.get("disposition")
         if not disposition or (disposition in ("CAPACITY_TAKEN", "UNCONFIRMED") and pledge["escrow"] != "SHARED"):

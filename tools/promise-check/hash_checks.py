@@ -8,7 +8,7 @@ from views import get_summary, parse_millis
 from wire import ABORT_REASONS, DECIDED_STATUSES, decode_protobuf
 
 TERMS_HASH_FIELD = 21
-LINKED_KINDS = ("decided", "settled", "notice_sent")
+LINKED_KINDS = ("decided", "settled", "notice_sent", "warning_sent")
 
 
 def encode_sized(text: str) -> bytes:

@@ -1,11 +1,11 @@
 """Recomputes which pledges a capped round had to call."""
 
-from clearing_checks import IMPOSSIBLE_DISPOSITIONS, create_members
-from confirmation_checks import MAX_FIRST_BOUND_MILLIS, iterate_steps
+from clearing_checks import create_members, get_selected_ids
 from history import History
+from home_knowledge import MAX_FIRST_BOUND_MILLIS, find_stale_ids, iterate_steps
 from identifiers import get_organization_id
-from oracle import Bid, select_by_merit, solve_conditions
-from views import get_closing_millis, get_grace_seconds, get_waited_seconds
+from oracle import Bid, select_by_merit
+from views import get_closing_millis, get_grace_seconds, get_waited_seconds, is_from_version_4
 
 
 def estimate_refresh_millis(round_trip_millis: int) -> int:
@@ -35,17 +35,23 @@ def find_unconfirmed_ids(history: History, outcome: dict) -> set[str]:
 def get_expected_calls(history, outcome):
     """Returns the kW by pledge id that a capped round must call, or None if the client's view does not determine it."""
     terms = history.round_terms[outcome["id"]]
-    # Once grace has elapsed, a firm pledge may be unconfirmed, which no response shows.
-    is_confirmed = get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome, with_decide_by=True)
-    if "cap_kw" not in terms or outcome["status"] != "FINALIZED" or not is_confirmed:
+    if "cap_kw" not in terms or outcome["status"] != "FINALIZED":
         return None
-    holding = solve_conditions(create_members(history, outcome, (*IMPOSSIBLE_DISPOSITIONS, "UNCONFIRMED")))
+    if is_from_version_4(outcome) and outcome["id"] in history.valid_bundles:
+        unconfirmed_ids = find_stale_ids(history, outcome["id"])
+    elif get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome, with_decide_by=True):
+        unconfirmed_ids = find_unconfirmed_ids(history, outcome)
+    else:
+        # Once grace has elapsed, a firm pledge may be unconfirmed, which no response shows.
+        return None
+    selected_ids = get_selected_ids(outcome)
+    holding = {key: each for key, each in create_members(history, outcome, ()).items() if key in selected_ids}
     bids = [
         Bid(each["id"], each["kw"], each.get("min_kw", each["kw"]), each.get("price_per_mwh", 0))
         for each in outcome["pledges"]
         if each["id"] in holding
     ]
-    return select_by_merit(holding, bids, terms["target_kw"], terms["cap_kw"], find_unconfirmed_ids(history, outcome))
+    return select_by_merit(holding, bids, terms["target_kw"], terms["cap_kw"], unconfirmed_ids)
 
 
 def check_merit_order(history):

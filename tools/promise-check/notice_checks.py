@@ -10,7 +10,7 @@ from client import UNKNOWN_RESULT_STATUSES, get_error_code
 from history import PLEDGE_OPERATIONS, RESPONSE_OPERATIONS, History, group_by
 from identifiers import get_organization_id
 from oracle import get_total_kw, solve_conditions
-from views import CLOCK_TOLERANCE_SECONDS, parse_millis, select_fields
+from views import CLOCK_TOLERANCE_SECONDS, is_from_version_4, parse_millis, select_fields
 
 UNDELIVERED_RESPONSES = ("DECLINED", "EXPIRED")
 OVERDUE_DECLINE_VERSION = 3
@@ -136,7 +136,9 @@ def find_notice_errors(history: History, outcome: dict, notices_by_id: dict, iss
                 "issued": is_issued,
                 "target_kw": terms["target_kw"],
             }
-            is_in_range = remaining_kw <= notice["remaining_kw"] <= outcome["committed_kw"]
+            # `check_remaining_kw` recomputes the lower bounds of version 4.
+            min_kw = 0 if is_from_version_4(outcome) else remaining_kw
+            is_in_range = min_kw <= notice["remaining_kw"] <= outcome["committed_kw"]
             if select_fields(notice, expected) != expected or not is_in_range:
                 yield f"{notice} contradicts {expected}, or remaining_kw={remaining_kw} at the end"
 

@@ -9,6 +9,7 @@ from threading import Event
 from client import format_time
 from identifiers import get_organization_id
 from timing import choose_deadline, sleep_until
+from views import MIN_DELIVERY_SECONDS, is_window_too_short
 
 # One kWh each millisecond, so that every amount of energy is an integer.
 UNIT_KW = 3_600_000
@@ -53,10 +54,20 @@ class NoticeRounds:
         }
         self.round_ids.add(round_id)
         if not workload.open_round(round_id, terms):
-            return
-        for organization_id in self.organization_ids:
+            if not is_window_too_short(terms):
+                return
+            # Rules version 4 refuses the terms.
+            home_only = {"audience": [get_organization_id(round_id)], "target_kw": UNIT_KW}
+            extended = {"window": {**terms["window"], "end": format_time(end + MIN_DELIVERY_SECONDS)}}
+            terms = terms | generator.choice([home_only, extended])
+            round_id += "-valid"
+            self.round_ids.add(round_id)
+            if not workload.open_round(round_id, terms):
+                return
+        audience = workload.audiences[round_id]
+        for organization_id in audience:
             pledge = {"resource": self.get_resource_id(organization_id), "escrow": "FIRM", "kw": UNIT_KW}
-            other_id = generator.choice(self.organization_ids)
+            other_id = generator.choice(audience)
             conditions = [
                 {"requires_pledge": f"{other_id}:{name}-{generator.randrange(2)}"},
                 {"requires_resource": self.get_resource_id(other_id), "min_kw": 2 * UNIT_KW},

@@ -10,7 +10,6 @@ import key_set_checks
 import merit_order_checks
 import refusal_checks
 import round_feed_checks
-from bundles import get_precommitted_numbers
 from identifiers import get_organization_id
 from planting import has_result, plant_error
 
@@ -47,11 +46,6 @@ def is_final_commitment(entry):
         and entry.get("final")
         and entry["response"].get("disposition") == "COMMITTED"
     )
-
-
-def has_precommit(history, outcome):
-    events = history.bundles.get(outcome["id"])
-    return isinstance(events, list) and get_precommitted_numbers(events)
 
 
 def has_effects(operation):
@@ -312,12 +306,6 @@ def alter_certified_event(entry):
 @plant_error(api_checks.check_bundles, is_finalized_at_home)
 def contradict_bundle(entry):
     find_pledge(entry, "COMMITTED")["disposition"] = "SURPLUS"
-
-
-@plant_error(api_checks.check_bundles, is_home_read, has_precommit)
-def release_precommitted_lock(entry):
-    for pledge in entry["response"]["pledges"]:
-        pledge.pop("committed_kw", None)
 
 
 @plant_error(refusal_checks.check_references, has_result("name_unknown_organization", 400))

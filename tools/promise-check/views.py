@@ -14,6 +14,8 @@ CLOCK_TOLERANCE_SECONDS = 1
 DELIVERY_MARGIN_VERSION = 3
 MAX_DELIVERY_MARGIN_MILLIS = 5000
 MAX_WAIT_MARGIN_MILLIS = 2000
+# From rules version 4, the least time from the deadline to the window's end, unless the audience is the home alone.
+MIN_DELIVERY_SECONDS = 7
 SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
 TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
 ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
@@ -21,6 +23,11 @@ ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
 
 def is_decided(entry):
     return entry["response"].get("status") in ("FINALIZED", "ABORTED")
+
+
+def is_from_version_4(outcome: dict) -> bool:
+    """Returns whether the round has grants, probes and warnings."""
+    return outcome.get("rules_version", 1) >= 4
 
 
 def select_fields(view, fields):
@@ -60,6 +67,11 @@ def parse_millis(text: str) -> int:
     return round(1000 * parse_time(text))
 
 
+def is_window_too_short(terms: dict) -> bool:
+    delivery_millis = parse_millis(terms["window"]["end"]) - parse_millis(terms["deadline"])
+    return delivery_millis < 1000 * MIN_DELIVERY_SECONDS and len(terms.get("audience", [])) != 1
+
+
 def get_terms(pledge):
     """Returns the terms of a request or a response, in canonical form."""
     terms = {field: pledge[field] for field in TERMS_FIELDS if pledge.get(field)}
@@ -95,7 +107,7 @@ def get_grace_seconds(history: "History", outcome: dict, *, with_decide_by: bool
     grace_seconds = float(terms.get("grace", "PT3S")[2:-1])
     if outcome.get("rules_version", 1) < DELIVERY_MARGIN_VERSION:
         return grace_seconds
-    closing_millis = get_closing_millis(history, outcome, with_decide_by=with_decide_by)
+    closing_millis = get_closing_millis(history, outcome, with_decide_by=with_decide_by or is_from_version_4(outcome))
     return min(grace_seconds, (closing_millis - min(closing_millis // 2, MAX_WAIT_MARGIN_MILLIS)) / 1000)
 
 

@@ -203,7 +203,7 @@ class Workload:
         )
 
     def run_contended_round(self, round_index):
-        """Needs one of its shared pledges and queues for the others, so it precommits. Half are cancelled meanwhile."""
+        """Needs one of its shared pledges and queues for the others. Half are cancelled meanwhile."""
         generator = random.Random(f"{self.seed}:{round_index}")
         name = f"{self.prefix}-round-{round_index}"
         round_id = f"{generator.choice(self.organization_ids)}:{name}"
@@ -240,12 +240,14 @@ class Workload:
             self.submit_pledge(round_id, deadline, pledge_id, pledge)
             self.wait_for_outcome(round_id, deadline, get_organization_id(pledge_id))
             self.read_pledge(round_id, pledge_id)
+            if random.Random(pledge_id).random() < 0.7:
+                self.respond_to_effect(self.client.call, round_id, pledge_id, "ACKNOWLEDGED")
 
         for organization_id in self.organization_ids:
             pledge = {"resource": f"{organization_id}:{self.prefix}-dependent", "escrow": "FIRM", "kw": 10}
             other_id = generator.choice([each for each in self.organization_ids if each != organization_id])
             condition = {"requires_pledge": f"{other_id}:{name}-{generator.choice([0, 0, 1])}"}
-            self.spawn_task(self.submit_pledge, round_id, deadline, f"{organization_id}:{name}-0", pledge)
+            self.spawn_task(submit_and_observe, f"{organization_id}:{name}-0", pledge)
             self.spawn_task(submit_and_observe, f"{organization_id}:{name}-1", {**pledge, "condition": condition})
 
     def run_capacity_changes(self, organization_id: str, end_time: float) -> None:
@@ -409,7 +411,7 @@ class Workload:
             self.read_resource(self.client.call_once, resource_id)
 
     def read_feed_page(self, call, operation, organization_id, cursor, **options):
-        path = f"/v1/effects?after={cursor}" if cursor else "/v1/effects"
+        path = "/v1/effects?include_warnings=true" + (f"&after={cursor}" if cursor else "")
         entry = call(operation, organization_id, "GET", path, None, self.agent_tokens[organization_id], **options)
         return entry["response"].get("effects", []), entry["response"].get("next_cursor", cursor)
 
