@@ -95,14 +95,15 @@ final class LivenessOracle {
 
     private boolean checkInterval(long startMillis, long endMillis, long roundTripMillis) {
         BitSet reachable = WitnessSearch.filterSet(
-                active,
+                accepted,
                 index -> getRoundTripMillis(index) <= roundTripMillis
                         && isRunning(homeId, startMillis - roundTripMillis, endMillis)
                         && isRunning(search.getOwnerId(index), startMillis - roundTripMillis, endMillis));
-        if (terms.getCapKw() != 0 && !reachable.equals(active) && endMillis < limitMillis) {
+        if (terms.getCapKw() != 0 && !reachable.equals(accepted) && endMillis < limitMillis) {
             // For its merit order, a capped round may also wait for the other owners.
             return checkInterval(startMillis, limitMillis, roundTripMillis);
         }
+        reachable.and(active);
         Optional<BitSet> witness =
                 search.findWitness(reachable, resourceId -> getFreeKw(resourceId, startMillis - roundTripMillis));
         if (witness.isEmpty()) {
