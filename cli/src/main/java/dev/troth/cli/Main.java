@@ -6,7 +6,6 @@ import dev.troth.cli.admin.OrganizationCommand;
 import dev.troth.cli.admin.ReplicaCommand;
 import dev.troth.cli.admin.TokenCommand;
 import dev.troth.cli.audit.AuditCommand;
-import dev.troth.cli.bench.BenchCommand;
 import dev.troth.cli.cluster.ClusterCommand;
 import dev.troth.cli.cluster.NodeCommand;
 import dev.troth.cli.common.Durations;
@@ -28,7 +27,6 @@ import dev.troth.cli.round.ShowCommand;
 import dev.troth.cli.round.UpdatesCommand;
 import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
-import dev.troth.cli.simulation.SimulateCommand;
 import dev.troth.client.UnimplementedMethodException;
 import dev.troth.client.UnknownResultException;
 import dev.troth.core.rules.UnsupportedRulesException;
@@ -80,8 +78,8 @@ public final class Main {
             OpenAdrCommand.class,
             TokenCommand.class,
             AuditCommand.class,
-            BenchCommand.class,
-            SimulateCommand.class,
+            TestToolPlaceholder.Bench.class,
+            TestToolPlaceholder.Simulate.class,
             OrganizationCommand.class,
             FederationCommand.class,
             ReplicaCommand.class,
@@ -134,7 +132,7 @@ public final class Main {
 
     private static CommandLine createCommandLine(List<Class<?>> subcommands) {
         CommandLine commandLine = new CommandLine(new Main());
-        subcommands.forEach(commandLine::addSubcommand);
+        subcommands.stream().map(TestToolPlaceholder::resolveCommand).forEach(commandLine::addSubcommand);
         return commandLine
                 .registerConverter(Duration.class, Durations::parse)
                 .registerConverter(ZoneId.class, TimeOptions::parseZone)

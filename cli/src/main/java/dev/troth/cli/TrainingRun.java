@@ -2,23 +2,14 @@ package dev.troth.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.troth.cli.common.ExitStatus;
-import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
-import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.LaunchSettings;
-import dev.troth.proto.ListRoundsRequest;
-import dev.troth.proto.Round;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -44,12 +35,12 @@ final class TrainingRun {
             cluster.launch(List.of(recordedReplica));
             setJvmOptions(cluster, "-XX:TieredStopAtLevel=1");
             cluster.start();
-            runBenchmark(cluster, "--grid", "--rate=200", "--seconds=1");
-            runBenchmark(cluster, "--interface=http", "--rate=200", "--seconds=1");
-            runBenchmark(cluster, "--rate=2000", "--seconds=4");
+            String roundId;
+            try (var workload = new TrainingWorkload(cluster)) {
+                roundId = workload.runRounds();
+            }
 
             // A JVM writes its cache when it exits, which takes longer than Cluster.stop waits.
-            String roundId = findLargestRound(cluster);
             ProcessHandle replicaProcess = recordedReplica.findProcess().orElseThrow();
             Process exportProcess = startExport(arguments[0], Path.of(arguments[2]), cluster, roundId);
             replicaProcess.destroy();
@@ -77,38 +68,6 @@ final class TrainingRun {
                 .addJvmOptions("-XX:-AlwaysPreTouch")
                 .addJvmOptions(option)
                 .build());
-    }
-
-    private static void runBenchmark(Cluster cluster, String... options) throws IOException {
-        List<String> arguments = new ArrayList<>(
-                List.of("bench", "steady", "--dir=" + cluster.getDirectory(), "--warmup=0", "--no-replay"));
-        arguments.addAll(List.of(options));
-        var output = new StringWriter();
-        int exitStatus = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(arguments.toArray(String[]::new));
-        if (exitStatus != ExitStatus.SUCCESS) {
-            throw new IOException("`troth " + String.join(" ", arguments) + "` failed:\n" + output);
-        }
-    }
-
-    private static String findLargestRound(Cluster cluster) {
-        ClusterOrganization organization = cluster.getOrganizations().getLast();
-        try (TrothClient client = TrothClient.newBuilder()
-                .setUrls(organization.getUrls())
-                .setFederation(cluster.getFederation())
-                .setOrganization(organization.id())
-                .setToken(organization.adminToken())
-                .build()) {
-            return TrothClient.await(client.listRounds(
-                            ListRoundsRequest.newBuilder().setDecided(true).build()))
-                    .getRoundsList()
-                    .stream()
-                    .max(Comparator.comparingLong(Round::getCommittedKw))
-                    .orElseThrow()
-                    .getId();
-        }
     }
 
     private static Process startExport(String launcher, Path cacheFile, Cluster cluster, String roundId)

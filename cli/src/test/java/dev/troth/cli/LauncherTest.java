@@ -48,6 +48,20 @@ class LauncherTest {
         assertThat(listClassPath()).containsExactly("netty-1.jar", "troth-cli-0.2.0.jar");
     }
 
+    @Test
+    void appendsOnlyTheTestToolsOfTheCurrentBuild() throws Exception {
+        installRelease("0.4.0", "netty-1.jar");
+        assertThat(listClassPath("bench")).containsExactly("netty-1.jar", "troth-cli-0.4.0.jar");
+
+        unpackArchive(directory.resolve("troth-0.4.0-testtools.tar.gz").toString());
+        assertThat(listClassPath("bench")).containsExactly("netty-1.jar", "troth-cli-0.4.0.jar", "troth-checker.jar");
+        assertThat(listClassPath("node")).containsExactly("netty-1.jar", "troth-cli-0.4.0.jar");
+        assertThat(listClassPath("audit", "export")).containsExactly("netty-1.jar", "troth-cli-0.4.0.jar");
+
+        installRelease("0.4.0", "netty-2.jar");
+        assertThat(listClassPath("bench")).containsExactly("netty-2.jar", "troth-cli-0.4.0.jar");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"TROTH_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
     void selectsACollectorOnlyIfTheUserSelectsNone(String variable) throws Exception {
@@ -66,14 +80,19 @@ class LauncherTest {
         for (String name : List.of("troth-cli-" + version + ".jar", dependencyName, "libnative.so")) {
             Files.createFile(libraries.resolve(name));
         }
+        Files.createFile(Files.createDirectory(libraries.resolve("testtools")).resolve("troth-checker.jar"));
         String script = ManualRunner.REPOSITORY.resolve("deploy/write-archive").toString();
         String archive = runCommand(Map.of(), List.of(script, version, libraries.toString(), directory.toString()))
                 .getFirst();
+        unpackArchive(archive);
+    }
+
+    private void unpackArchive(String archive) throws Exception {
         runCommand(Map.of(), List.of("tar", "-xzf", archive, "-C", installation.toString(), "--strip-components=1"));
     }
 
-    private List<String> listClassPath() throws Exception {
-        return Stream.of(runLauncher(Map.of(), "--version").getFirst().split(":", -1))
+    private List<String> listClassPath(String... arguments) throws Exception {
+        return Stream.of(runLauncher(Map.of(), arguments).getFirst().split(":", -1))
                 .map(entry -> Path.of(entry).getFileName().toString())
                 .toList();
     }

@@ -6,6 +6,8 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.round.RoundText;
 import dev.troth.client.TrothClient;
+import dev.troth.grid.GridData;
+import dev.troth.grid.GridResource;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.proto.Disposition;
@@ -28,8 +30,6 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
-import dev.troth.testkit.grid.GridData;
-import dev.troth.testkit.grid.GridResource;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package dev.troth.cli.demo;
 
+import dev.troth.grid.GridData;
+import dev.troth.grid.GridResource;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.PledgeTerms;
-import dev.troth.testkit.grid.GridData;
-import dev.troth.testkit.grid.GridResource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

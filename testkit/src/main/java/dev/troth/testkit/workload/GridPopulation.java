@@ -2,8 +2,8 @@ package dev.troth.testkit.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.troth.testkit.grid.GridData;
-import dev.troth.testkit.grid.GridResource;
+import dev.troth.grid.GridData;
+import dev.troth.grid.GridResource;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

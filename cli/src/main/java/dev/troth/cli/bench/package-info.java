@@ -1,2 +1,0 @@
-/** {@code troth bench}: the command-line front end of the load generator. */
-package dev.troth.cli.bench;

@@ -1,2 +1,0 @@
-/** The command that runs the deterministic simulation. */
-package dev.troth.cli.simulation;

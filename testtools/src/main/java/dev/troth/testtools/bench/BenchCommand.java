@@ -1,0 +1,20 @@
+package dev.troth.testtools.bench;
+
+import dev.troth.cli.TestToolCommand;
+import picocli.CommandLine.Command;
+
+/** Groups the benchmarks. */
+@Command(
+        name = "bench",
+        description = "Measure a workload and check its history. The last line of output is JSON.",
+        subcommands = {
+            SteadyCommand.class,
+            StampedeCommand.class,
+            AlignedCommand.class,
+            GridlockCommand.class,
+            FailoverCommand.class,
+            PathsCommand.class,
+            RecoveryCommand.class,
+            GrowthCommand.class
+        })
+public final class BenchCommand implements TestToolCommand {}

@@ -1,0 +1,2 @@
+/** {@code troth bench}: the command-line front end of the load generator. */
+package dev.troth.testtools.bench;
