@@ -40,7 +40,7 @@ final class HomeMonitor {
     /** The fixed cost of marking a round, in the unit of the work bound: one pledge. */
     private static final int ROUND_COST = 10;
 
-    /** The due time of each timer is the end of its round's monitoring. */
+    /** A round is monitored until its home answers a probe that was sent at its timer's due time or later. */
     private record Home(StoredTimers unmarked, StoredTimers marked) {}
 
     private final PeerProbes probes;
@@ -85,26 +85,29 @@ final class HomeMonitor {
         for (Map.Entry<String, Home> entry : homes.entrySet()) {
             String homeId = entry.getKey();
             Home home = entry.getValue();
-            home.unmarked().removeDue(nowMillis);
+            endMonitoring(homeId, home);
             boolean reachable = isReachable(homeId, home, nowMillis);
             StoredTimers source = reachable ? home.marked() : home.unmarked();
             StoredTimers.Timer timer;
             while (work < workLimit && (timer = source.pollDue(TimerQueue.NEVER)) != null) {
-                (reachable ? home.unmarked() : home.marked()).addTimer(timer);
                 Participation round = Objects.requireNonNull(rounds.find(timer.roundId()));
+                work += ROUND_COST + round.getPledges().getOfferedCount();
+                if (!reachable && nowMillis >= round.getWindow().getEndMillis()) {
+                    continue;
+                }
+                (reachable ? home.unmarked() : home.marked()).addTimer(timer);
                 recorder.accept(
                         round,
                         ParticipationEvent.newBuilder()
                                 .setHomeReachabilityChanged(
                                         HomeReachabilityChanged.newBuilder().setReachable(reachable))
                                 .build());
-                work += ROUND_COST + round.getPledges().getOfferedCount();
             }
             if (getProbeMillis(homeId, home) <= nowMillis) {
                 probes.requestProbe(homeId);
             }
         }
-        homes.values().forEach(home -> home.unmarked().removeDue(nowMillis));
+        homes.forEach(this::endMonitoring);
     }
 
     /** Returns when {@link #fireTimers} has work, given that the last block had the time {@code nowMillis}. */
@@ -138,6 +141,13 @@ final class HomeMonitor {
         for (Home home : homes.values()) {
             home.unmarked().captureChanges(sources);
             home.marked().captureChanges(sources);
+        }
+    }
+
+    /** Time alone ends no monitoring, because an outage of this organization could then hide one of the home. */
+    private void endMonitoring(String homeId, Home home) {
+        if (!home.unmarked().isEmpty()) {
+            home.unmarked().removeDue(probes.getAnsweredRequestMillis(homeId));
         }
     }
 

@@ -38,6 +38,10 @@ public final class PeerProbes implements Freshness {
             return Math.min(row.getLastRoundTripMillis(), row.getPreviousRoundTripMillis());
         }
 
+        boolean hasUnequalRoundTrips() {
+            return Math.abs(row.getLastRoundTripMillis() - row.getPreviousRoundTripMillis()) > TOLERANCE_MILLIS;
+        }
+
         long getLastRequestMillis() {
             return unansweredMillis.isEmpty() ? row.getAnsweredMillis() : unansweredMillis.getLast();
         }
@@ -128,6 +132,10 @@ public final class PeerProbes implements Freshness {
                 .setAnsweredMillis(requestMillis)
                 .setAnswerSequence(inbound.sequence())
                 .setAnswerHeight(log.getHeight());
+        // Otherwise two outages, however far apart, could be the last two round trips, and count as a slow link.
+        if (peer.unansweredMillis.isEmpty() && peer.hasUnequalRoundTrips()) {
+            requestProbe(inbound.sender());
+        }
     }
 
     /** Leaves an outage of this organization, which began after {@code lastBlockMillis}, out of its probes' ages. */

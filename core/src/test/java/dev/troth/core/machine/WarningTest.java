@@ -33,6 +33,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** East pledges 400 kW, west 200 kW that require east's, and the home 200 kW. North is a bystander. */
@@ -208,6 +209,31 @@ class WarningTest extends Scenario {
     }
 
     @Test
+    void warnsIfTheHomeStopsJustBeforeTheStart() {
+        finalizeAndAcknowledge(createRoundTerms(800));
+        federation.runUntil(START + HOUR - 100);
+        federation.pause("home", START + HOUR + 60_000);
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        federation.runFor(2_000);
+
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, 1", "20000, 1", "40000, 0"})
+    void warnsWithinTheWindowAfterAnOwnOutageThatOverlapsTheHomes(long outageMillis, int expectedCount) {
+        pledgeAll(createRoundTerms(800).setWindow(createWindowAtOffsets(12_000, 40_000)));
+        federation.runUntil(DEADLINE + 200);
+        federation.pause("home", DEADLINE + 60_000);
+        federation.pause("west", federation.getTimeMillis() + outageMillis);
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        federation.runFor(outageMillis + 2_000);
+
+        assertThat(listEffects("west")).hasSize(1);
+        assertThat(listReasons("west")).hasSize(expectedCount).isSubsetOf(WARNING_REASON_HOME_UNREACHABLE);
+    }
+
+    @Test
     void toleratesAFailoverOfTheHome() {
         finalizeAndAcknowledge(createRoundTerms(800));
         federation.runUntil(DEADLINE + 3_990);
@@ -242,7 +268,7 @@ class WarningTest extends Scenario {
         assertThat(federation.getOrganization("west").sent.get("home"))
                 .filteredOn(StreamMessage::hasProbe)
                 .last()
-                .matches(message -> message.getProbe().getTimeMillis() == START + 59_000);
+                .matches(message -> message.getProbe().getTimeMillis() == START + 60_000);
     }
 
     @Test
