@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from cluster import CheckError, Cluster, Release, get_owner, require, wait_until
-from load import RESOURCE_KW, Load, open_round, submit_pledge
+from load import CAPACITY_KW_BY_RESOURCE, Load, open_round, submit_pledge
 
 FIRST_IDS = ["org-01", "org-02", "org-03"]
 # Runs the old release until the first three have activated the new rules and served with it for a while.
@@ -53,7 +53,8 @@ class UpgradeCheck:
 
     def run_check(self, open_seconds: int) -> None:
         for organization_id in self.cluster.organizations:
-            self.cluster.call_api(organization_id, "PUT", "/resources/plant", {"capacity_kw": RESOURCE_KW})
+            for name, capacity_kw in CAPACITY_KW_BY_RESOURCE.items():
+                self.cluster.call_api(organization_id, "PUT", f"/resources/{name}", {"capacity_kw": capacity_kw})
         self.write_old_files()
         open_deadline = time.time() + open_seconds
         self.create_unfinished_rounds(open_deadline)

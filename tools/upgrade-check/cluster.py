@@ -114,13 +114,16 @@ class Cluster:
         return int(self.call_api(organization_id, "GET", "/status").get("rules_version", 1))
 
     def list_effect_ids(self, organization_id: str) -> list[str]:
-        effect_ids: list[str] = []
+        return [effect["id"] for effect in self.list_effects(organization_id)]
+
+    def list_effects(self, organization_id: str) -> list[Json]:
+        effects: list[Json] = []
         query = ""
         while True:
             page = self.call_api(organization_id, "GET", f"/effects?limit=1000{query}")
             if not page["effects"] and not page.get("has_more"):
-                return effect_ids
-            effect_ids += [effect["id"] for effect in page["effects"]]
+                return effects
+            effects += page["effects"]
             query = "&after=" + page["next_cursor"]
 
 

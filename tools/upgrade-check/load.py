@@ -13,7 +13,8 @@ from cluster import Cluster, Json, get_owner, require, wait_until
 THREAD_COUNT = 24
 ROUND_SECONDS = 2
 PLEDGE_INTERVAL_SECONDS = 0.03
-RESOURCE_KW = 100_000_000
+# The load's shared pledges use "scarce", so that the locks of old rounds compete with the grants of new ones.
+CAPACITY_KW_BY_RESOURCE = {"plant": 100_000_000, "scarce": 8}
 
 
 def format_time(epoch_seconds: float) -> str:
@@ -21,7 +22,9 @@ def format_time(epoch_seconds: float) -> str:
 
 
 def open_round(cluster: Cluster, round_id: str, deadline: float, audience: list[str], **terms: object) -> Json:
-    window = {"start": format_time(deadline + 3_600), "end": format_time(deadline + 7_200)}
+    """Any two rounds get equal or disjoint windows."""
+    start = deadline // ROUND_SECONDS * ROUND_SECONDS + 3_600
+    window = {"start": format_time(start), "end": format_time(start + ROUND_SECONDS)}
     body = {"deadline": format_time(deadline), "window": window, "audience": audience, **terms}
     home, name = round_id.split(":")
     return cluster.send_request(home, "PUT", f"/rounds/{name}", body)[1]
@@ -78,7 +81,7 @@ class Load:
                 time.sleep(PLEDGE_INTERVAL_SECONDS)
 
     def send_pledge(self, record: RoundRecord, pledge_id: str, generator: random.Random) -> None:
-        terms: Json = {"escrow": generator.choice(["FIRM", "SHARED"])}
+        terms: Json = generator.choice([{}, {"escrow": "SHARED", "resource": f"{get_owner(pledge_id)}:scarce"}])
         if record.accepted_ids and generator.random() < 0.3:
             terms["condition"] = {"requires_pledge": generator.choice(record.accepted_ids)}
         start = time.monotonic()
@@ -99,12 +102,13 @@ class Load:
             result.result()
         with ThreadPoolExecutor(THREAD_COUNT) as threads:
             committed_ids = [pledge_id for ids in threads.map(self.check_round, self.rounds) for pledge_id in ids]
-        effect_ids = [
-            effect_id
+        effects = [
+            effect
             for organization_id in self.organization_ids
-            for effect_id in self.cluster.list_effect_ids(organization_id)
-            if ":load-" in effect_id
+            for effect in self.cluster.list_effects(organization_id)
+            if ":load-" in effect["id"]
         ]
+        effect_ids = [effect["id"] for effect in effects]
         require(sorted(effect_ids) == sorted(committed_ids), "the effects are not exactly the committed pledges")
         versions = Counter(record.rules_version for record in self.rounds)
         require(len(versions) > 1, f"the rounds have only the rules versions {versions}")
@@ -112,8 +116,23 @@ class Load:
         return (
             f"rounds by rules version {dict(versions)}, {sum(len(record.accepted_ids) for record in self.rounds)} "
             f"accepted pledges, {len(effect_ids)} effects, refusals {dict(Counter(self.refusal_codes))}; "
+            f"{self.check_capacity(effects)} windows were filled by rounds of both versions; "
             f"acknowledgement p99 {latencies[len(latencies) * 99 // 100]:.2f} s, maximum {latencies[-1]:.2f} s"
         )
+
+    def check_capacity(self, effects: list[Json]) -> int:
+        """Requires that `effects` fit their resources. Returns how many windows two rules versions filled together."""
+        version_by_round = {record.id: record.rules_version for record in self.rounds}
+        effects_by_window: dict[tuple[str, str], list[Json]] = {}
+        for effect in effects:
+            effects_by_window.setdefault((effect["resource"], effect["window"]["start"]), []).append(effect)
+        mixed_count = 0
+        for (resource_id, start), overlapping in effects_by_window.items():
+            free_kw = CAPACITY_KW_BY_RESOURCE[resource_id.split(":")[1]] - sum(effect["kw"] for effect in overlapping)
+            require(free_kw >= 0, f"{resource_id} is overcommitted by {-free_kw} kW at start={start}")
+            mixed_count += free_kw == 0 and len({version_by_round[effect["round_id"]] for effect in overlapping}) > 1
+        require(mixed_count > 0, "no rounds of different rules versions competed for a resource")
+        return mixed_count
 
     def check_round(self, record: RoundRecord) -> list[str]:
         """Returns the ids of the round's committed pledges."""
