@@ -41,8 +41,17 @@ The cost: at the limit of 100,000 requests on one resource, its passes are 1 s a
 - **Overdrawn resources.** After such a put, the formulas gave a healthy sibling `attainable_kw` 0 and a recall that no rival needed. Every reported amount
   is now at least the grant, and a recall needs an earlier claim that lacks its share.
 - **Pruning.** A grant whose pledges are all declined can still consume capacity, so it retains the commitments that it overlaps.
-- **A first request that crosses the decline of the last pledge** finds no claim. It is not invalid, and it creates no grant, or a faulty home could create
-  one on every resource.
+- **A first request that crosses the decline of the last pledge** finds no claim. At first it got no report, since the decline answers it. But an early
+  request can be followed by a new pledge of the same kW. If the home gets both in one block, its request is unchanged, and the round waited until it expired.
+  The owner now answers for every resource of which the home has accepted a shared pledge, at the cost of one scan of its pledges in the round.
+  Answering for all would let a faulty home create a grant on every resource.
+- **A decline beside a partial grant** first consumed up to the pledge's kW. With 40 kW granted for pledges of 70 and 30, declining the 70 consumed all 40 when
+  the round parked, and it aborted for lack of the 30. Consuming nothing would leave 10 kW that prevent a lower capacity after both are declined. Exempting only pledges
+  that do not fit still aborted with 50 kW granted for two of 50. Always leaving siblings what they can use would let one with a false condition free a declined pledge's
+  grant. So that applies only if the pledge does not fit, or the grant is below the request.
+- **Priority after parking.** Every claim that did not wait first expected only unheld capacity. A round that parked during an owner's failover of 5 s lost its grant to a later
+  round with a grace of 2 minutes, never asked again, and expired, where version 3 finalized after 5.2 s. If parked claims always expected a recall to succeed, a round would
+  never stay parked behind a home that is cut off. So the owner remembers whether the claim's last wait timed out.
 - **Old rounds' locks** lower a share, but not `expected_kw` of a waiting claim. Otherwise a round would finalize without capacity that is about to be released.
 
 ## Tests

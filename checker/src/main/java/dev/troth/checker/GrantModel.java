@@ -78,7 +78,10 @@ final class GrantModel {
     /** Call it when {@code pledge} has become both accepted and declined before the outcome. */
     void applyDecline(LocalClaim claim, LocalPledge pledge) {
         long replacedKw = pledge.predecessor != null && pledge.predecessor.isCancelled() ? pledge.predecessor.kw : 0;
-        claim.declinedKw = Math.min(claim.grantedKw, claim.declinedKw + Math.max(0, pledge.kw - replacedKw));
+        long declinedKw = claim.declinedKw + Math.max(0, pledge.kw - replacedKw);
+        boolean wasGranted = claim.grantedKw >= Math.max(declinedKw, claim.request.getRequestedKw());
+        claim.declinedKw =
+                wasGranted ? declinedKw : Math.clamp(claim.grantedKw - claim.sumHeldKw(), claim.declinedKw, declinedKw);
         claim.resource.declinedClaims.add(claim);
     }
 

@@ -1,6 +1,7 @@
 package dev.troth.checker;
 
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.Window;
@@ -47,6 +48,16 @@ final class LocalClaim {
                 .filter(pledge -> pledge.status == PLEDGE_STATUS_ACCEPTED && !pledge.isCancelled())
                 .mapToLong(pledge -> pledge.kw)
                 .summaryStatistics();
+    }
+
+    /** Returns the live kW, and what the pending pledges would add to them. */
+    long sumHeldKw() {
+        return summarizeLiveKw().getSum()
+                + pledges.stream()
+                        .filter(pledge -> pledge.status == PLEDGE_STATUS_PENDING)
+                        .mapToLong(pledge ->
+                                Math.max(0, pledge.kw - (pledge.predecessor == null ? 0 : pledge.predecessor.kw)))
+                        .sum();
     }
 
     /** Returns the kW that stay consumed, but that no live pledge can use. They do not prevent a lower capacity. */

@@ -28,6 +28,7 @@ final class Grant {
     private @Nullable GrantReport report;
 
     private long declinedKw;
+    private boolean timedOut;
     private boolean hasRow;
     private boolean hasEnded;
 
@@ -41,6 +42,7 @@ final class Grant {
         untilMillis = row.getUntilMillis();
         report = row.hasReport() ? row.getReport() : null;
         declinedKw = row.getDeclinedKw();
+        timedOut = row.getTimedOut();
         hasRow = true;
     }
 
@@ -55,6 +57,9 @@ final class Grant {
         report = event.getTakenByCount() == 0
                 ? event
                 : event.toBuilder().clearTakenBy().build();
+        if (!event.getWaiting() && request.getRequestedKw() > 0) {
+            timedOut = event.getGrantedKw() < request.getRequestedKw();
+        }
     }
 
     void applyEnded() {
@@ -65,7 +70,10 @@ final class Grant {
 
     /** The grant stays, because an outcome that commits a sibling of the declined pledge may be in flight. */
     void addDecline(long kw) {
-        declinedKw = Math.min(getGrantedKw(), declinedKw + kw);
+        long remainingKw = getGrantedKw() - declinedKw;
+        boolean wasGranted = kw <= remainingKw && getGrantedKw() >= request.getRequestedKw();
+        // Only the home knows which pledges a partial grant is for, so the live ones keep what they can use.
+        declinedKw += wasGranted ? kw : Math.clamp(remainingKw - getLiveKw(), 0, kw);
     }
 
     Window getWindow() {
@@ -95,6 +103,11 @@ final class Grant {
         return report != null && report.getWaiting();
     }
 
+    /** Returns whether the home has released the grant although no recall for it has failed. */
+    boolean isReleased() {
+        return request.getRequestedKw() == 0 && !timedOut;
+    }
+
     long getUntilMillis() {
         return untilMillis;
     }
@@ -106,8 +119,7 @@ final class Grant {
 
     /** Returns the part of the grant that prevents lower limits. It covers every outcome's commitments that are not declined. */
     long getUndeclinedKw() {
-        SharedClaim claim = resource.getHoldings().getClaims().find(round);
-        return Math.clamp(claim == null ? 0 : claim.sharedKw, getGrantedKw() - declinedKw, getGrantedKw());
+        return Math.clamp(getLiveKw(), getGrantedKw() - declinedKw, getGrantedKw());
     }
 
     boolean hasEnded() {
@@ -126,10 +138,16 @@ final class Grant {
                 .setRoundId(round.getId())
                 .setRequest(request)
                 .setUntilMillis(untilMillis)
-                .setDeclinedKw(declinedKw);
+                .setDeclinedKw(declinedKw)
+                .setTimedOut(timedOut);
         GrantRow row = (report == null ? builder : builder.setReport(report)).build();
         sources.add(output -> output.accept(Table.GRANT.encodeRow(row, getRowId())));
         hasRow = true;
+    }
+
+    private long getLiveKw() {
+        SharedClaim claim = resource.getHoldings().getClaims().find(round);
+        return claim == null ? 0 : claim.sharedKw;
     }
 
     private String getRowId() {

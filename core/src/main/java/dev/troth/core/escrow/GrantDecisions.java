@@ -8,6 +8,7 @@ import dev.troth.proto.GrantEnded;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.GrantRequested;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,7 @@ final class GrantDecisions {
         }
         List<GrantChange> changes = new ArrayList<>(requests.size());
         Set<ResourceActor> requested = new HashSet<>();
+        BitSet pledgedNumbers = null;
         for (GrantRequest request : requests) {
             ResourceActor resource = resources.find(request.getResource());
             if (resource == null || !requested.add(resource)) {
@@ -50,8 +52,14 @@ final class GrantDecisions {
             if (problem != null) {
                 throw new InvalidMessageException("the request for resource " + resource.getId() + " has " + problem);
             }
-            // The first request can cross the decline of the claim's last pledge, which answers it.
-            if (grant != null || resource.getHoldings().getClaims().find(round) != null) {
+            boolean hasPledge =
+                    grant != null || resource.getHoldings().getClaims().find(round) != null;
+            if (!hasPledge) {
+                // The first request can cross the decline of the claim's last pledge, and a new pledge can follow.
+                pledgedNumbers = pledgedNumbers == null ? findPledgedResources(round) : pledgedNumbers;
+                hasPledge = pledgedNumbers.get(resource.getNumber());
+            }
+            if (hasPledge) {
                 GrantRequested.Builder event = GrantRequested.newBuilder()
                         .setRequest(request.toBuilder().clearResource())
                         .setUntilMillis(nowMillis + request.getTimeoutMillis());
@@ -88,6 +96,15 @@ final class GrantDecisions {
             usage.declinedKw += pledge.isDeclined() ? committedKw : 0;
         }
         return usages.stream().map(GrantDecisions::endGrant).toList();
+    }
+
+    /** Returns the numbers of the resources of which the home has ever accepted a shared pledge. */
+    private static BitSet findPledgedResources(RoundPledges round) {
+        BitSet numbers = new BitSet();
+        round.listPledges().stream()
+                .filter(pledge -> pledge.isShared() && pledge.wasAccepted())
+                .forEach(pledge -> numbers.set(pledge.getResourceNumber()));
+        return numbers;
     }
 
     private static GrantChange endGrant(Usage usage) {

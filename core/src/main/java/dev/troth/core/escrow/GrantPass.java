@@ -56,6 +56,11 @@ final class GrantPass {
         boolean isWaiting() {
             return grantedKw < requestedKw;
         }
+
+        /** A round that parked for another reason keeps its priority, so it can ask again when that reason ends. */
+        boolean expectsRecall() {
+            return isWaiting() || grant.isReleased();
+        }
     }
 
     private final ResourceActor resource;
@@ -97,7 +102,7 @@ final class GrantPass {
             }
             if (claim.expectedKw < claim.totalKw) {
                 report = report.toBuilder()
-                        .addAllTakenBy(rivals.listTakerIds(claim.grant.round, claim.isWaiting()))
+                        .addAllTakenBy(rivals.listTakerIds(claim.grant.round, claim.expectsRecall()))
                         .build();
             }
             reportCount++;
@@ -163,12 +168,12 @@ final class GrantPass {
         }
     }
 
-    /** A claim that does not wait expects only what a new request would get at once. */
+    /** A claim that expects no recall expects only what a new request would get at once. */
     private void computeImmediateAmounts() {
         addLockRequests(1);
         claims.forEach(claim -> enterKw(claim, Math.max(claim.grantedKw, claim.shareKw)));
         for (Claim claim : claims) {
-            if (!claim.isWaiting() && claim.expectedKw > claim.grantedKw) {
+            if (!claim.expectsRecall() && claim.expectedKw > claim.grantedKw) {
                 claim.expectedKw = claim.normalizeKw(getFreeKw(claim));
             }
         }

@@ -26,13 +26,13 @@ final class GrantRivals {
         this.resource = resource;
     }
 
-    /** A claim that {@code isWaiting} still expects what other rounds hold without an intent. */
-    List<String> listTakerIds(RoundPledges round, boolean isWaiting) {
+    /** A claim that {@code expectsRecall} still expects what other rounds hold without an intent. */
+    List<String> listTakerIds(RoundPledges round, boolean expectsRecall) {
         Holdings holdings = resource.getHoldings();
         Window span = holdings.getCapacity().getConflictSpan(round.getWindow());
         return holdings.listHolderIds(
                 span,
-                (isWaiting ? getIntending() : getHolding())
+                (expectsRecall ? getIntending() : getHolding())
                         .streamOverlapping(span)
                         .flatMap(entry -> entry.rounds.stream())
                         .filter(rival -> !rival.equals(round)));

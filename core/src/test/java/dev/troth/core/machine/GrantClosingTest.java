@@ -110,6 +110,26 @@ class GrantClosingTest extends Scenario {
     }
 
     @Test
+    void recallsAGrantThatALaterRoundTookWhileTheRoundWasParked() throws VerificationException {
+        putResources(40, "north:plant");
+        openRound(ROUND, createRoundTerms(80));
+        openRound(
+                "home:later",
+                createRoundTerms(80).setDeadlineMillis(DEADLINE + 1_000).setGraceMillis(120_000));
+        submitAccepted(ROUND, "p", createShared("east:plant", 40));
+        submitAccepted(ROUND, "p", createFirm("west:plant", 40));
+        submitAccepted("home:later", "later", createShared("east:plant", 40));
+        submitAccepted("home:later", "later", createFirm("north:plant", 40));
+        federation.pause("west", DEADLINE + 5_000);
+        federation.pause("north", HEAL);
+        federation.runUntil(DEADLINE + 6_000);
+
+        assertThat(getPledge("east:p").getEffectIssued()).isTrue();
+        federation.runUntil(HEAL + 60_000);
+        Promises.checkAll(federation);
+    }
+
+    @Test
     void selectsALargePledgeBehindManySmallSiblings() {
         putResources(1_000, "home:plant");
         openRound(ROUND, createRoundTerms(350));

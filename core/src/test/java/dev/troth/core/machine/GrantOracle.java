@@ -28,6 +28,7 @@ final class GrantOracle {
         long grantedKw;
         long declinedKw;
         long shareKw;
+        boolean timedOut;
 
         // Of the outcome.
         long consumedKw;
@@ -77,6 +78,9 @@ final class GrantOracle {
         } else if (event.hasGrantReported()) {
             grant.report = event.getGrantReported().toBuilder().clearTakenBy().build();
             grant.grantedKw = grant.report.getGrantedKw();
+            if (!grant.report.getWaiting() && grant.request.getRequestedKw() > 0) {
+                grant.timedOut = grant.grantedKw < grant.request.getRequestedKw();
+            }
         } else {
             grant.consumedKw = event.getGrantEnded().getConsumedKw();
             endedByRound.put(grant.roundId, liveByRound.remove(grant.roundId));
@@ -86,7 +90,11 @@ final class GrantOracle {
     void addDecline(String roundId, long kw) {
         GrantModel grant = liveByRound.get(roundId);
         if (grant != null) {
-            grant.declinedKw = Math.min(grant.grantedKw, grant.declinedKw + kw);
+            long declinedKw = grant.declinedKw + kw;
+            boolean wasGranted = grant.grantedKw >= Math.max(declinedKw, grant.request.getRequestedKw());
+            grant.declinedKw = wasGranted
+                    ? declinedKw
+                    : Math.clamp(grant.grantedKw - getTotalKw(grant), grant.declinedKw, declinedKw);
         }
     }
 
@@ -150,6 +158,7 @@ final class GrantOracle {
 
     private GrantReport.Builder createReport(GrantModel grant) {
         boolean isWaiting = grant.grantedKw < grant.requestedKw;
+        boolean isReleased = grant.request.getRequestedKw() == 0 && !grant.timedOut;
         long ungrantedKw = getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw);
         long immediateKw =
                 getFreeKw(grant, PledgeModel::getDemandedKw, other -> Math.max(other.grantedKw, other.shareKw));
@@ -159,7 +168,7 @@ final class GrantOracle {
                 .setWaiting(isWaiting)
                 .setGrantedKw(normalizeKw(grant, Math.min(grant.shareKw, ungrantedKw)))
                 .setKeepKw(Math.min(grant.shareKw, grant.grantedKw))
-                .setExpectedKw(isWaiting ? getExpectedKw(grant) : normalizeKw(grant, immediateKw))
+                .setExpectedKw(isWaiting || isReleased ? getExpectedKw(grant) : normalizeKw(grant, immediateKw))
                 .setAttainableKw(normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, _ -> 0)));
     }
 

@@ -1,0 +1,113 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.START;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResourceTerms;
+import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.RoundEvent;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Declines of shared pledges that the grant does not cover. */
+class PartialGrantDeclineTest extends Scenario {
+    private static final String ROUND_ID = "home:peak";
+
+    @BeforeEach
+    void createResources() {
+        putResources(100, "home:plant", "east:plant", "west:plant");
+    }
+
+    @AfterEach
+    void checkPromises() throws VerificationException {
+        federation.runFor(120_000);
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void leavesTheGrantToASiblingIfTheDeclinedPledgeNeverFitted() {
+        declineLargePledge();
+        federation.runUntil(DEADLINE + 20_000);
+
+        assertThat(hasRoundEvent(ROUND_ID, RoundEvent::hasParked)).isTrue();
+        assertThat(getPledge("east:small").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void leavesTheGrantToASiblingIfItCoveredEitherPledge() {
+        openRound(ROUND_ID, createRoundTerms(60));
+        submitAccepted(ROUND_ID, "first", createShared("east:plant", 50));
+        submitAccepted(ROUND_ID, "second", createShared("east:plant", 50));
+        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 10));
+        putResources(50, "east:plant");
+        federation.pause("west", DEADLINE + 5_000);
+        federation.runUntil(DEADLINE + 1_000);
+        declinePledge("east:second");
+        federation.runUntil(DEADLINE + 6_000);
+
+        assertThat(getPledge("east:first").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void lowersTheCapacityByTheWholeGrantOnceEveryPledgeIsDeclined() {
+        declineLargePledge();
+        declinePledge("east:small");
+
+        assertThat(getRefusal(putResource("east:plant", createResourceTerms(60)))
+                        .getMessage())
+                .isEmpty();
+    }
+
+    @Test
+    void answersAnEarlyRequestThatArrivesBetweenADeclineAndANewPledge() {
+        openRound(ROUND_ID, createRoundTerms(50));
+        openRound("home:sample", createRoundTerms(1).setDeadlineMillis(START + 3_000));
+        submitAccepted(ROUND_ID, "declined", createShared("east:plant", 50));
+        submitAccepted("home:sample", "sample", createFirm("east:plant", 1));
+        // The measured round trip gives the early request a lead of 900 ms.
+        federation.delayLinks("east", 370);
+        federation.runUntil(DEADLINE - 2_000);
+        federation.delayLinks("east", 0);
+        federation.getOrganization("east").clockOffsetMillis = 1_000;
+        while (federation.getTimeMillis() < DEADLINE && !hasRoundEvent(ROUND_ID, RoundEvent::hasGrantsRequested)) {
+            federation.runFor(1);
+        }
+        // A message takes 25 to 35 ms. The pause puts the decline and the offer in one block of the home.
+        federation.runFor(24);
+        declinePledge("east:declined");
+        federation.runFor(12);
+        submitPledge(ROUND_ID, "new", createShared("east:plant", 50));
+        federation.pause("home", federation.getTimeMillis() + 50);
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getPledge("east:new").getEffectIssued()).isTrue();
+    }
+
+    /** An earlier round leaves a grant of 40 kW, and the round waits for west. */
+    private void declineLargePledge() {
+        openRound("north:earlier", createRoundTerms(60).setDeadlineMillis(DEADLINE - 3_000));
+        openRound(ROUND_ID, createRoundTerms(40));
+        submitAccepted("north:earlier", "earlier", createShared("east:plant", 60));
+        submitAccepted(ROUND_ID, "large", createShared("east:plant", 70));
+        submitAccepted(ROUND_ID, "small", createShared("east:plant", 30));
+        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 10));
+        federation.pause("west", DEADLINE + 6_000);
+        federation.runUntil(DEADLINE + 1_000);
+        declinePledge("east:large");
+    }
+
+    private void declinePledge(String pledgeId) {
+        assertThat(getRefusal(federation.execute("east", AGENT, createResponse(pledgeId, EFFECT_RESPONSE_DECLINED)))
+                        .getMessage())
+                .isEmpty();
+    }
+}
