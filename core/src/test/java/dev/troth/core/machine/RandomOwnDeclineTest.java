@@ -12,6 +12,8 @@ import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,12 +21,17 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Condition;
+import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -53,6 +60,7 @@ class RandomOwnDeclineTest {
                 federation.runUntil(healMillis - 2_000);
                 declineEffect(federation, choose(random, PLEDGE_IDS));
                 declineEffect(federation, choose(random, PLEDGE_IDS));
+                checkDirectDependentsAreNotified(federation.getOrganization("west"));
                 notices.addAll(federation.getOrganization("west").notices);
                 federation.runUntil(healMillis + 5_000);
             }
@@ -97,6 +105,20 @@ class RandomOwnDeclineTest {
 
         assertThat(Promises.checkHistory(federation, UnaryOperator.identity()).violations())
                 .anyMatch(violation -> violation.detail().startsWith("west:dependent was logged as lost"));
+    }
+
+    private static void checkDirectDependentsAreNotified(TestOrganization owner) {
+        Map<String, NoticeReason> cancellations = new HashMap<>();
+        owner.notices.stream()
+                .filter(notice -> notice.getReason() != NOTICE_REASON_TARGET_LOST)
+                .forEach(notice -> cancellations.put(notice.getEffectId(), notice.getReason()));
+        for (Effect effect : owner.listEffects()) {
+            Pledge pledge = owner.query(queries ->
+                    queries.getPledge(Identifiers.getName(effect.getId())).toProto());
+            if (cancellations.get(pledge.getTerms().getCondition().getRequiresPledge()) == NOTICE_REASON_DECLINED) {
+                assertThat(cancellations).containsKey(effect.getId());
+            }
+        }
     }
 
     private static TestFederation openRound(SplittableRandom random, long capKw) {
