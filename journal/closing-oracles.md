@@ -30,7 +30,7 @@ the faulty organization, and also ends an outage at every 250 ms. A run is half-
 | Version 4 | 17,217 | 4,646 | 1,211 | 18 |
 
 Of those 18, 10 are declines less than one trip before the window's end. In the other 8, the plants that were not told had lost neither their condition nor the target.
-The test now omits such declines, and requires no report to such plants.
+The test now omits such declines, and requires no report to such plants. By that definition, 330 of 23,081 runs are unreported in version 3, and none in version 4.
 
 **I expected that no run is half-executed in version 4 alone. That is false**, and must be for any two protocols that decide at different times
 ([last-message-can-be-lost.md](last-message-can-be-lost.md)).

@@ -85,13 +85,13 @@ class RandomVersion2Test {
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)
-                    .contains((Object[]) DeclinePhase.values());
+                    .containsAll(listValuesExcept(DeclinePhase.PRECOMMITTED));
             if (!initialRules.has(Feature.GRANT_CLOSING)) {
                 assertThat(observed)
                         .as("the workload reaches every event of closing with locks")
                         .containsAll(EnumSet.range(
                                 RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
-                        .contains(EscrowEvent.KindCase.LOCK_CHANGED)
+                        .contains(EscrowEvent.KindCase.LOCK_CHANGED, DeclinePhase.PRECOMMITTED)
                         // From version 3 on, an early request answers IDLE in place of TAKEN.
                         .containsAll(
                                 initialRules == Rules.VERSION_2
