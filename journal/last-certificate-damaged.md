@@ -51,6 +51,7 @@ after a rebuild. And its Raft logs of 16 to 64 entries had discarded the inputs.
 **Linking was too frequent.** At first only a replica whose pipeline waited for a block collected signatures. A block below every checkpoint was therefore linked although
 all keys existed. If it had a stream's last message, no slice could carry that message until another followed, and `backup create` of 0.3.0 rejected the archive.
 A rebuilding replica now offers its headers in `uncertified_headers` too, and collects the signatures, which members of 0.3.0 also send.
+That alone still linked the block if a partition outlasted the 10 s. So only a block of an ended epoch is linked: the epoch's end adds a message to every stream (`BlockRebuildTest`).
 
 **Limits.** The replay takes time in proportion to the history, and stops if two states do not fit in the heap. Links grow with the square of a range's length, so one has
 at most 2,048 headers. The last block of an epoch cannot be linked, because only its signatures authorize the next keys. Verifiers of 0.3.0 reject a linked certificate.

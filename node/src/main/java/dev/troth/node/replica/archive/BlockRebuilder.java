@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs the blocks that no replica has intact, from the inputs in a Raft log. A replica that asks for one gets its header, and
- * signs it in {@link CertificateRecovery}. A block that no majority signs again is linked to the next block's certificate.
+ * signs it in {@link CertificateRecovery}. A block of an ended key epoch that no majority signs again is linked to the
+ * next block's certificate.
  */
 public final class BlockRebuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockRebuilder.class);
@@ -243,6 +244,12 @@ public final class BlockRebuilder {
     private boolean linkBlock(long height, RebuiltBlock block) {
         if (history.findBlock(height) != null) {
             return true;
+        }
+        // The current keys exist, so the signatures come once a majority is connected. And only the end of an epoch
+        // guarantees each stream a later batch, with which a slice can end.
+        if (block.getKeySet().getEpoch()
+                == Objects.requireNonNull(history.getChainState()).getKeySet().getEpoch()) {
+            return false;
         }
         ArchivedBlock next = height < history.getCertifiedHeight() ? history.findBlock(height + 1) : null;
         if (next == null
