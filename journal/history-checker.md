@@ -82,7 +82,9 @@ The simulation ended a run when no block had appeared for 1.5 s. Owners now prob
 
 Beside other traffic, a benchmark reported `no_double_count`, `no_leaked_hold` and `effects_match_outcome`. Each log was read to its end on its own thread, so a short
 log ended seconds before a long one. The home's log then had an offer that the owner's lacked, which reads as "counts a pledge that has no escrow".
-`ConsistentCutTest` gets exactly that message by cutting one log of a correct run.
+`ConsistentCutTest` gets exactly that message by cutting one log of a correct run. On real processes at 300 pledges/s beside other rounds, 0.3.0 reported
+5 violations of those three kinds, and both `no_double_count` had that message. The same run with the fix reported none. The original report came from an overloaded run whose
+details were not kept, so its cause is inferred.
 
 | Option | Result |
 | --- | --- |
