@@ -243,6 +243,7 @@ class ReleasedDataTest {
 
         private void startReplica(Path root, Federation federation, String organizationId, Member member) {
             Path dataDirectory = root.resolve(organizationId).resolve(member.getId());
+            boolean isFirstStart = Files.notExists(dataDirectory);
             SimulatedMachine machine = simulation.addMachine(organizationId, member.getId(), member.getPeerAddress());
             machines.add(machine);
             stores.add(new RocksStateStore(dataDirectory.resolve("state")));
@@ -262,6 +263,9 @@ class ReleasedDataTest {
             replicas.add(replica);
             serviceByOrganization.put(organizationId, new TrothService(environment, replica));
             replica.start();
+            if (isFirstStart) {
+                replica.authorizeFirstStart();
+            }
         }
 
         private static SigningKey deriveKey(String organizationId, String replicaId) {
