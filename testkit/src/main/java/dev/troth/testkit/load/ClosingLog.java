@@ -1,9 +1,11 @@
 package dev.troth.testkit.load;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Event;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
@@ -19,7 +21,13 @@ final class ClosingLog {
     /** A message, with the time of the block that sent it. */
     record SentMessage(StreamMessage.KindCase kind, String sender, String receiver, long timeMillis) {}
 
+    private record SentProbe(String home, String owner, long timeMillis) {}
+
     private final Map<String, List<SentMessage>> messagesByRound = new HashMap<>();
+    /** A probe names no round, so it belongs to each round whose decision logged its answer. */
+    private final Map<String, List<SentProbe>> probesByRound = new HashMap<>();
+
+    private final Map<SentProbe, SentMessage> answerByProbe = new HashMap<>();
 
     ClosingLog(Collection<String> roundIds) {
         roundIds.forEach(roundId -> messagesByRound.put(roundId, new ArrayList<>()));
@@ -27,6 +35,11 @@ final class ClosingLog {
 
     void addBlock(ArchivedBlock block) {
         BlockHeader header = Certificates.getTrustedHeader(block.getCertificate());
+        for (Event event : BlockEvents.fromArchive(block).list(Event.KindCase.ROUND)) {
+            if (event.getRound().hasDecided() && messagesByRound.containsKey(event.getActorId())) {
+                addDecision(header.getOrganizationId(), event);
+            }
+        }
         for (OutgoingBatch outgoing : block.getOutgoingList()) {
             int offset = 0;
             for (int size : outgoing.getBatch().getMessageSizesList()) {
@@ -37,10 +50,37 @@ final class ClosingLog {
     }
 
     synchronized List<SentMessage> getMessages(String roundId) {
-        return List.copyOf(messagesByRound.getOrDefault(roundId, List.of()));
+        List<SentMessage> messages = new ArrayList<>(messagesByRound.getOrDefault(roundId, List.of()));
+        for (SentProbe probe : probesByRound.getOrDefault(roundId, List.of())) {
+            SentMessage answer = answerByProbe.get(probe);
+            if (answer != null) {
+                messages.add(
+                        new SentMessage(StreamMessage.KindCase.PROBE, probe.home(), probe.owner(), probe.timeMillis()));
+                messages.add(answer);
+            }
+        }
+        return messages;
+    }
+
+    private synchronized void addDecision(String home, Event event) {
+        probesByRound.put(
+                event.getActorId(),
+                event.getRound().getFreshnessList().stream()
+                        .map(owner -> new SentProbe(home, owner.getOrganizationId(), owner.getRequestTimeMillis()))
+                        .toList());
+    }
+
+    private synchronized void addProbeAnswer(BlockHeader header, String home, long requestTimeMillis) {
+        answerByProbe.put(
+                new SentProbe(home, header.getOrganizationId(), requestTimeMillis),
+                new SentMessage(
+                        StreamMessage.KindCase.PROBE_ANSWER, header.getOrganizationId(), home, header.getTimeMillis()));
     }
 
     private void addMessage(BlockHeader header, String receiver, StreamMessage message) {
+        if (message.hasProbeAnswer()) {
+            addProbeAnswer(header, receiver, message.getProbeAnswer().getRequestTimeMillis());
+        }
         String home = switch (message.getKindCase()) {
             case PREPARE, CONFIRM, GRANT_REQUESTS, ACTIVATE -> header.getOrganizationId();
             case VOTES, CONFIRMED, GRANT_REPORTS, APPLIED -> receiver;

@@ -97,14 +97,14 @@ final class TraceReport {
         stages.put(Stage.OUTCOME_TRANSIT, appliedNanos - decisionNanos);
         stages.put(Stage.PARTICIPANT_BLOCK, timing.lastEffectNanos() - appliedNanos);
         stages.put(Stage.HOME_BLOCK, timing.outcomeNanos() - decisionNanos);
-        Set<KindCase> requestKinds = Set.of(PREPARE, CONFIRM, KindCase.GRANT_REQUESTS);
+        Set<KindCase> requestKinds = Set.of(PREPARE, CONFIRM, KindCase.GRANT_REQUESTS, KindCase.PROBE);
         selectTimes(timing, messages.stream(), requestKinds)
                 .min()
                 .ifPresent(nanos -> stages.put(Stage.FIRST_REQUEST, nanos));
         selectTimes(timing, messages.stream(), requestKinds)
                 .max()
                 .ifPresent(nanos -> stages.put(Stage.LAST_REQUEST, nanos));
-        selectTimes(timing, messages.stream(), Set.of(VOTES, CONFIRMED, KindCase.GRANT_REPORTS))
+        selectTimes(timing, messages.stream(), Set.of(VOTES, CONFIRMED, KindCase.GRANT_REPORTS, KindCase.PROBE_ANSWER))
                 .max()
                 .ifPresent(nanos -> stages.put(Stage.LAST_ANSWER, nanos));
         stages.put(
