@@ -80,7 +80,10 @@ class RandomVersion2Test {
                             RoundEvent.KindCase.ACTIVATION_APPLIED,
                             RoundEvent.KindCase.NOTICE_SENT,
                             RoundEvent.KindCase.READINESS_CHANGED)
-                    .containsAll(listValuesExcept(ParticipationEvent.KindCase.STATE))
+                    .containsAll(listValuesExcept(
+                            ParticipationEvent.KindCase.STATE,
+                            ParticipationEvent.KindCase.PREPARE_ANSWERED,
+                            ParticipationEvent.KindCase.CONFIRM_ANSWERED))
                     .containsAll(listValuesExcept(Disposition.UNRECOGNIZED))
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
@@ -92,6 +95,9 @@ class RandomVersion2Test {
                         .containsAll(EnumSet.range(
                                 RoundEvent.KindCase.CONFIRMATION_REQUESTED, RoundEvent.KindCase.ASKED_EARLY))
                         .contains(EscrowEvent.KindCase.LOCK_CHANGED, DeclinePhase.PRECOMMITTED)
+                        .contains(
+                                ParticipationEvent.KindCase.PREPARE_ANSWERED,
+                                ParticipationEvent.KindCase.CONFIRM_ANSWERED)
                         // From version 3 on, an early request answers IDLE in place of TAKEN.
                         .containsAll(
                                 initialRules == Rules.VERSION_2
