@@ -51,7 +51,8 @@ The cost: at the limit of 100,000 requests on one resource, its passes are 1 s a
   grant. So that applies only if the pledge does not fit, or the grant is below the request.
 - **Priority after parking.** Every claim that did not wait first expected only unheld capacity. A round that parked during an owner's failover of 5 s lost its grant to a later
   round with a grace of 2 minutes, never asked again, and expired, where version 3 finalized after 5.2 s. If parked claims always expected a recall to succeed, a round would
-  never stay parked behind a home that is cut off. So the owner remembers whether the claim's last wait timed out.
+  never stay parked behind a home that is cut off. So the owner remembers whether the claim's last wait timed out. Such a claim does not recall again, even after that home
+  has returned. Repeating it with a backoff was not tried.
 - **Old rounds' locks** lower a share, but not `expected_kw` of a waiting claim. Otherwise a round would finalize without capacity that is about to be released.
 
 ## Tests

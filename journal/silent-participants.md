@@ -61,7 +61,8 @@ Requiring a new probe after each `Applied` would add a round trip in which a par
   a slower link overdue forever, and more samples only need more outages. Now an answer causes another probe while the two samples differ by over 1 s: two probes an outage.
   Two outages that are less than a round trip apart still count as a slow link, until the next answer.
 - An owner first stopped monitoring at the window's start, even with a probe unanswered. A home that failed in the last 2 s, or during a failover of the owner, caused no warning at all.
-  Monitoring now ends with the answer to a probe from the start or later, which adds one probe.
+  Monitoring now ends with the answer to a probe from the start or later, which adds one probe. A home that fails later causes no warning. Probing throughout each window
+  would detect that, at about one probe a second for each pair; it was not tried.
 - A probe's age first ran on block time. After a 5 s pause of the home, every healthy peer was overdue, and a capped round called the home's expensive pledge. An organization's own
   outage no longer counts, and it produces a block every 500 ms while a peer can become overdue, so that idleness is not taken for an outage.
 - The owner's cancelled kW first changed with its resources' events. The test that rebuilds each actor from its own log failed, so the round now logs that amount.
