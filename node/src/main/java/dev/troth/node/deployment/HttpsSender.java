@@ -4,6 +4,7 @@ import dev.troth.ledger.key.ReplicaName;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -20,11 +21,13 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -68,12 +71,17 @@ final class HttpsSender implements AutoCloseable {
 
     /** Completes with the first response, or with one address's failure if all fail. */
     CompletableFuture<HttpResponse<byte[]>> sendRequest(HttpRequest request) {
+        Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return executor.invokeAny(createAttempts(request));
+                        return executor.invokeAny(createAttempts(request, failures));
                     } catch (ExecutionException e) {
-                        throw new CompletionException(e.getCause());
+                        // A refused connection fails first, and would hide another address's certificate error.
+                        throw new CompletionException(failures.stream()
+                                .filter(failure -> !(failure instanceof ConnectException))
+                                .findFirst()
+                                .orElse(e.getCause()));
                     } catch (IOException | URISyntaxException | InterruptedException e) {
                         throw new CompletionException(e);
                     }
@@ -81,12 +89,12 @@ final class HttpsSender implements AutoCloseable {
                 executor);
     }
 
-    private List<Callable<HttpResponse<byte[]>>> createAttempts(HttpRequest request)
+    private List<Callable<HttpResponse<byte[]>>> createAttempts(HttpRequest request, Queue<Throwable> failures)
             throws IOException, URISyntaxException {
         URI uri = request.uri();
         InetAddress[] addresses = resolver.resolveHost(uri.getHost());
         if (addresses.length == 1) {
-            return List.of(createAttempt(request, List.of()));
+            return List.of(createAttempt(request, List.of(), failures));
         }
         List<Callable<HttpResponse<byte[]>>> attempts = new ArrayList<>();
         for (InetAddress address : addresses) {
@@ -95,14 +103,23 @@ final class HttpsSender implements AutoCloseable {
             // JSSE compares the certificate with the server name, where there is one.
             attempts.add(createAttempt(
                     HttpRequest.newBuilder(request, (_, _) -> true).uri(direct).build(),
-                    List.of(new SNIHostName(uri.getHost()))));
+                    List.of(new SNIHostName(uri.getHost())),
+                    failures));
         }
         return attempts;
     }
 
-    private Callable<HttpResponse<byte[]>> createAttempt(HttpRequest request, List<SNIServerName> serverNames) {
+    private Callable<HttpResponse<byte[]>> createAttempt(
+            HttpRequest request, List<SNIServerName> serverNames, Queue<Throwable> failures) {
         HttpClient client = clientsByServerNames.computeIfAbsent(serverNames, this::createClient);
-        return () -> client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        return () -> {
+            try {
+                return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+            } catch (IOException e) {
+                failures.add(e);
+                throw e;
+            }
+        };
     }
 
     private HttpClient createClient(List<SNIServerName> serverNames) {

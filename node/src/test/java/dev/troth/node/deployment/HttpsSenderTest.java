@@ -10,6 +10,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -60,6 +61,18 @@ class HttpsSenderTest {
         assertThatThrownBy(() -> fetchStatusCode("localhost", "127.0.0.1")).hasMessageContaining("subject alternative");
         assertThatThrownBy(() -> fetchStatusCode("b.north.test", "127.0.0.1", "127.0.0.1"))
                 .hasMessageContaining("subject alternative");
+    }
+
+    @Test
+    void reportsACertificateErrorAlthoughAnotherAddressRefuses() {
+        assertThatThrownBy(() -> fetchStatusCode("b.north.test", "127.0.0.2", "127.0.0.1"))
+                .hasMessageContaining("subject alternative");
+    }
+
+    @Test
+    void reportsTheRefusalIfEveryAddressRefuses() {
+        assertThatThrownBy(() -> fetchStatusCode("a.north.test", "127.0.0.2", "127.0.0.3"))
+                .hasCauseInstanceOf(ConnectException.class);
     }
 
     private int fetchStatusCode(String host, String... addresses) {
