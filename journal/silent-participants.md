@@ -23,6 +23,20 @@ Later changes are driven by messages, so a day-ahead round has no timer at its h
 An effect gets a feed entry only if its reason or the listed organizations change. An entry for each change of `assured_kw` would be quadratic in a fleet whose devices acknowledge one by one.
 A round in which all acknowledge in time sends nothing. The price is that a participant's view has `assured_kw` only after a warning.
 
+## The cost of updates
+
+The feed is linear, but the log is not: each update lists every unacknowledged pledge, and both the home and the owner log it. With 5 late acknowledgements a second,
+the home's log grew as follows, in one run each. The owner's grew alike.
+
+| Pledges in the round | Measured | Rules version 3 | Version 4 |
+| --- | --- | --- | --- |
+| 2,000 | The state machine's events in 60 s | 11 KiB | 1,117 KiB |
+| 20,000 | The same | 11 KiB | 6,368 KiB |
+| 20,000 | A replica's archive in 20 s, beside one small round a second | 134 KiB | 2,289 KiB |
+
+None of the 31 small rounds was lost, and the delay between updates bounds the rate. A longer delay would leave `assured_kw` stale just before a start. Updates that list only
+the changed pledges would be linear. They are not built: the message, the checker and `audit explain` would have to change together.
+
 ## A home that is cut off
 
 Its warning cannot arrive, so each owner must notice by itself.

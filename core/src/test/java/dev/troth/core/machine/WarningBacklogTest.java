@@ -5,8 +5,10 @@ import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createSubmit;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.escrow.EscrowLimits;
@@ -15,6 +17,7 @@ import dev.troth.proto.Event;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class WarningBacklogTest extends Scenario {
@@ -52,6 +55,29 @@ class WarningBacklogTest extends Scenario {
                 .isEqualTo(2);
         assertThat(countBlocks("east", event -> event.getParticipation().hasHomeReachabilityChanged()))
                 .isEqualTo(2);
+    }
+
+    /** Expected failure: the updates together list a number of pledges that is quadratic in the round's size. */
+    @Test
+    @Tag("known-issue")
+    void repeatsEveryUnacknowledgedPledgeInEachUpdate() {
+        int pledgeCount = 40;
+        putResources(pledgeCount, "east:plant");
+        openRound("home:r", createRoundTerms(1));
+        for (int index = 0; index < pledgeCount; index++) {
+            submitAccepted("home:r", "p" + index, createFirm("east:plant", 1));
+        }
+        federation.runUntil(WARNED_MILLIS);
+
+        for (int index = 0; index < pledgeCount; index++) {
+            federation.execute("east", AGENT, createResponse("east:p" + index, EFFECT_RESPONSE_ACKNOWLEDGED));
+            federation.runFor(500);
+        }
+
+        int listedCount = federation.getOrganization("home").events.stream()
+                .mapToInt(event -> event.getRound().getWarningSent().getUnacknowledgedNumbersCount())
+                .sum();
+        assertThat(listedCount).isEqualTo(pledgeCount * (pledgeCount + 1) / 2);
     }
 
     private long countBlocks(String organizationId, Predicate<Event> filter) {
