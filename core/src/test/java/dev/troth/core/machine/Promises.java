@@ -50,6 +50,21 @@ final class Promises {
 
     private Promises() {}
 
+    /** {@link TestFederation#isQuiescent} ignores probes. This runs past every window, where they must have ended too. */
+    static void checkTimersEnd(TestFederation federation) {
+        long lastEndMillis = federation.getOrganizations().stream()
+                .flatMap(organization -> organization.events.stream())
+                .map(event -> event.getRound().getOpened().getTerms())
+                .mapToLong(terms -> terms.getWindow().getEndMillis())
+                .reduce(federation.getTimeMillis(), Math::max);
+        federation.runUntil(lastEndMillis + Requests.HOUR);
+        for (TestOrganization organization : federation.getOrganizations()) {
+            assertThat(organization.getNextTimerMillis())
+                    .as("the next timer of %s", organization.id)
+                    .isEqualTo(Long.MAX_VALUE);
+        }
+    }
+
     /** Requires a federation of correct organizations in which every partition has healed. */
     static void checkAll(TestFederation federation) throws VerificationException {
         assertThat(federation.isQuiescent()).as("quiescent").isTrue();

@@ -189,6 +189,9 @@ class RandomVersion2Test {
                 observeEvents(organization.events, observed);
                 observeEarlyChanges(organization.events, observed);
             });
+            if (seed % 5 == 0) {
+                Promises.checkTimersEnd(federation);
+            }
         });
         return observed;
     }
