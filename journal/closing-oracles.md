@@ -42,9 +42,36 @@ The test now omits such declines, and requires no report to such plants. By that
 | 3 s | 326 | Version 4 typically decides at 7.6 s, and version 3 at 12 s. A fault in between aborts version 3's round, or lets it call another plant |
 
 The test therefore accepts such a run only if the decision times differ, and the fault is a decline or never ends, and began too late for the decision to observe.
-In 3 runs, version 3 delivers and version 4 expires: the round trip is 3 s, and the home pauses for 4 s just before it would decide.
 
 A small pledge that requires an unneeded owner was suspected of expiring a round. In 30 runs at a 3 s round trip, a fault of that owner left version 3 without any effect. In version 4, none did.
 
 A sample of the first sweep missed the planted bug in which no owner probes the home. Whether a message in flight is lost depends on its receiver's blocks, so a second
 sweep isolates the sender before each event of the receiver. Of its 527 runs, version 3 half-executes 67 and reports 7; version 4 half-executes 82 and reports all.
+
+## Does version 4 decide on staler answers?
+
+The exemption allowed an outage from three one-way trips before the decision, which could have hidden that. A later full sweep had 345 exempt runs:
+
+| Runs | Fault | Its start, from version 4's decision |
+| --- | --- | --- |
+| 195 | A decline, at a 3 s round trip | Afterwards, or at most 1,061 ms earlier at an owner that is 1,500 ms away |
+| 132 | A lasting outage, at 3 s | 29 to 1,499 ms afterwards, with the outcome in flight |
+| 18 | A lasting outage, at 1 s | 29 to 499 ms afterwards, likewise |
+
+So no fresher answer existed in any of them. Lasting outages half-execute 236 other runs in version 3 alone. The exemption now covers only
+outages within one one-way trip of the decision.
+
+No single run is unavoidable: another decision time moves the exposed interval. In the 18, the slow owner's grant arrives, and the home then probes a near owner again.
+The slow link must therefore last 60 ms longer, and the near owner's answer is 940 ms younger than in version 3.
+
+**Four runs do rest on a needlessly stale answer, in both versions**, so the comparison never showed them. The round is ready early and waits 1 s for the slow owner.
+A near owner, cut off at 529 ms, stays fresh although its next answer is 440 ms late. A tolerance below 1 s would shorten this interval, but a delayed
+answer could then postpone a decision. That was not tried. `SlowLinkKnownIssueTest` has one run of each kind.
+
+## A pause of the home made a healthy owner overdue
+
+In 3 runs, version 3 delivered and version 4 expired. The round trip was 3 s, and the home paused from 7,559 to 11,560 ms.
+One time for each peer recorded the outage: the oldest unanswered probe's time plus the pause. When that probe was answered, the later ones inherited its age.
+At 12,811 ms the owner was overdue, 249 ms before its next answer. The round parked and released its grants, and the new ones came after the limit.
+
+Each probe now has its own start of waiting. The checker had the same formula, and `ProbeOracle` bounds overdue only by block time, so neither could find this.

@@ -25,10 +25,10 @@ final class ProbeModel {
         long roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long previousRoundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long roundTripEndMillis;
-        long resumedMillis;
+        final Map<Long, Long> outageMillisByProbe = new HashMap<>();
 
         long getWaitStartMillis() {
-            return Math.max(unansweredMillis.first(), resumedMillis);
+            return unansweredMillis.first() + outageMillisByProbe.getOrDefault(unansweredMillis.first(), 0L);
         }
     }
 
@@ -55,7 +55,7 @@ final class ProbeModel {
     void skipOutage(long outageMillis) {
         peers.forEach((peerId, peer) -> {
             if (!peer.unansweredMillis.isEmpty() && !getEvidence(peerId).getOverdue()) {
-                peer.resumedMillis = peer.getWaitStartMillis() + outageMillis;
+                peer.unansweredMillis.forEach(probe -> peer.outageMillisByProbe.merge(probe, outageMillis, Long::sum));
             }
         });
     }
@@ -121,6 +121,7 @@ final class ProbeModel {
         }
         superseded.add(getEvidence(message.peerId()));
         peer.unansweredMillis.headSet(requestMillis, true).clear();
+        peer.outageMillisByProbe.keySet().retainAll(peer.unansweredMillis);
         if (requestMillis >= peer.roundTripEndMillis) {
             peer.previousRoundTripMillis = peer.roundTripMillis;
             peer.roundTripMillis = Long.MAX_VALUE;

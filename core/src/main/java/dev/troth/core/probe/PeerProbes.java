@@ -28,10 +28,12 @@ public final class PeerProbes implements Freshness {
     private static final class Peer {
         final PeerProbesRow.Builder row;
         final Deque<Long> unansweredMillis;
+        final Deque<Long> waitStartMillis;
 
         Peer(PeerProbesRow stored) {
-            row = stored.toBuilder().clearUnansweredMillis();
+            row = stored.toBuilder().clearUnansweredMillis().clearWaitStartMillis();
             unansweredMillis = new ArrayDeque<>(stored.getUnansweredMillisList());
+            waitStartMillis = new ArrayDeque<>(stored.getWaitStartMillisList());
         }
 
         long getRoundTripMillis() {
@@ -46,9 +48,10 @@ public final class PeerProbes implements Freshness {
             return unansweredMillis.isEmpty() ? row.getAnsweredMillis() : unansweredMillis.getLast();
         }
 
-        /** Requires an unanswered probe. */
-        long getWaitStartMillis() {
-            return Math.max(unansweredMillis.getFirst(), row.getResumedMillis());
+        void delayWaitStarts(long skippedMillis) {
+            for (int count = waitStartMillis.size(); count > 0; count--) {
+                waitStartMillis.addLast(waitStartMillis.removeFirst() + skippedMillis);
+            }
         }
 
         void addRoundTrip(long requestMillis, long nowMillis) {
@@ -90,6 +93,7 @@ public final class PeerProbes implements Freshness {
                         .build()));
         if (peer.getLastRequestMillis() < nowMillis && peer.unansweredMillis.size() < MAX_UNANSWERED_COUNT) {
             peer.unansweredMillis.addLast(nowMillis);
+            peer.waitStartMillis.addLast(nowMillis);
             streams.send(
                     peerId,
                     "",
@@ -126,6 +130,7 @@ public final class PeerProbes implements Freshness {
         }
         while (!peer.unansweredMillis.isEmpty() && peer.unansweredMillis.getFirst() <= requestMillis) {
             peer.unansweredMillis.removeFirst();
+            peer.waitStartMillis.removeFirst();
         }
         peer.addRoundTrip(requestMillis, log.getTimeMillis());
         peer.row
@@ -143,7 +148,7 @@ public final class PeerProbes implements Freshness {
         if (skippedMillis > 0) {
             peers.forEach((peerId, peer) -> {
                 if (isAwaited(peerId, lastBlockMillis)) {
-                    peer.row.setResumedMillis(peer.getWaitStartMillis() + skippedMillis);
+                    peer.delayWaitStarts(skippedMillis);
                 }
             });
         }
@@ -164,7 +169,7 @@ public final class PeerProbes implements Freshness {
         Peer peer = peers.get(peerId);
         return peer == null || peer.unansweredMillis.isEmpty()
                 ? TimerQueue.NEVER
-                : peer.getWaitStartMillis() + peer.getRoundTripMillis() + TOLERANCE_MILLIS + 1;
+                : peer.waitStartMillis.getFirst() + peer.getRoundTripMillis() + TOLERANCE_MILLIS + 1;
     }
 
     @Override
@@ -199,6 +204,7 @@ public final class PeerProbes implements Freshness {
                 .map(peer -> peer.row
                         .clone()
                         .addAllUnansweredMillis(peer.unansweredMillis)
+                        .addAllWaitStartMillis(peer.waitStartMillis)
                         .build())
                 .toList();
     }

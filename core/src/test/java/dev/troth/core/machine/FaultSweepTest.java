@@ -99,19 +99,18 @@ class FaultSweepTest {
     private record Comparison(
             Case input, Result version3, Result newest, long version3DecisionMillis, long newestDecisionMillis) {
         /**
-         * No protocol survives a decline or a lasting outage that begins too late for its decision to observe. Versions that
-         * decide at different times are exposed at different times.
+         * No protocol survives a decline that arrives after its decision, or a lasting outage that begins while its outcome is
+         * in flight. Versions that decide at different times are exposed at different times.
          */
         boolean isCausedByDecisionTime() {
             Fault fault = input.fault();
-            long oneWayMillis =
-                    30 + (fault.organizationId().equals("west") ? input.timing().westDelayMillis() : 0);
-            // A probe's answer stays fresh for two round trips, or 100 ms.
-            long unobservedMillis = fault.kind() == FaultKind.DECLINE ? oneWayMillis : 3 * oneWayMillis;
+            long westOneWayMillis = 30 + input.timing().westDelayMillis();
+            long oneWayMillis = fault.organizationId().equals("west") ? westOneWayMillis : 30;
+            boolean losesOutcome = fault.endMillis() >= input.timing().windowEndMillis()
+                    && fault.startMillis() - westOneWayMillis < newestDecisionMillis;
             return newestDecisionMillis != version3DecisionMillis
-                    && (fault.kind() == FaultKind.DECLINE
-                            || fault.endMillis() >= input.timing().windowEndMillis())
-                    && fault.startMillis() >= newestDecisionMillis - unobservedMillis;
+                    && (fault.kind() == FaultKind.DECLINE || losesOutcome)
+                    && fault.startMillis() >= newestDecisionMillis - oneWayMillis;
         }
 
         boolean isNewlyHalfExecuted() {
@@ -130,6 +129,14 @@ class FaultSweepTest {
     @Test
     void reportsEveryHalfExecutionAfterTheLossOfAMessageInFlight() {
         checkCases(listCases(FaultSweepTest::listSenderPartitions));
+    }
+
+    @Test
+    void deliversIfTheHomePausesWithSeveralProbesInFlight() {
+        FaultSweepRun run = Topology.MUTUAL.createRun(Rules.NEWEST, new Timing(10_000, 20_000, 1_470));
+
+        assertThat(run.runWithFault(new Fault(FaultKind.PAUSE, "home", 7_559, 11_560)))
+                .isEqualTo(Result.DELIVERED);
     }
 
     private static List<Case> listCases(BiFunction<Topology, Timing, List<Fault>> faults) {

@@ -79,6 +79,20 @@ class PeerProbesTest {
     }
 
     @Test
+    void excludesOwnOutageFromTheAgeOfEachEarlierProbe() throws InvalidMessageException {
+        probe(0);
+        probe(1_000);
+        beginBlock(5_000);
+        probes.skipOutage(START_MILLIS + 1_000, 3_750);
+        probe(5_000);
+
+        answer(0, 5_000);
+        assertThat(probes.getOverdueMillis("east")).isEqualTo(START_MILLIS + 6_251);
+        answer(1_000, 5_100);
+        assertThat(probes.getOverdueMillis("east")).isEqualTo(START_MILLIS + 6_501);
+    }
+
+    @Test
     void rejectsAnAnswerWithoutAnUnansweredProbe() throws InvalidMessageException {
         assertThatThrownBy(() -> answer(0, 0)).isInstanceOf(InvalidMessageException.class);
         probe(0);
