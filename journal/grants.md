@@ -49,6 +49,10 @@ The cost: at the limit of 100,000 requests on one resource, its passes are 1 s a
   the round parked, and it aborted for lack of the 30. Consuming nothing would leave 10 kW that prevent a lower capacity after both are declined. Exempting only pledges
   that do not fit still aborted with 50 kW granted for two of 50. Always leaving siblings what they can use would let one with a false condition free a declined pledge's
   grant. So that applies only if the pledge does not fit, or the grant is below the request.
+  A first request is for the claim's total, however. Declining the 30 before the home had lowered it left all 40 kW to the 70, which cannot use them, and a later round
+  committed them. A sibling must therefore fit in the grant's rest.
+  The opposite error remains: with 50 kW requested and granted, declining a 30 whose condition is false consumes 30 when the round parks, and it aborts. A request names no
+  pledge, so the owner cannot tell this from the decline of a requested one. Naming them was not tried.
 - **Priority after parking.** Every claim that did not wait first expected only unheld capacity. A round that parked during an owner's failover of 5 s lost its grant to a later
   round with a grace of 2 minutes, never asked again, and expired, where version 3 finalized after 5.2 s. If parked claims always expected a recall to succeed, a round would
   never stay parked behind a home that is cut off. So the owner remembers whether the claim's last wait timed out. Such a claim does not recall again, even after that home

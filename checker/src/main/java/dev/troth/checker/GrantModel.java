@@ -79,7 +79,9 @@ final class GrantModel {
     void applyDecline(LocalClaim claim, LocalPledge pledge) {
         long replacedKw = pledge.predecessor != null && pledge.predecessor.isCancelled() ? pledge.predecessor.kw : 0;
         long declinedKw = claim.declinedKw + Math.max(0, pledge.kw - replacedKw);
-        boolean wasGranted = claim.grantedKw >= Math.max(declinedKw, claim.request.getRequestedKw());
+        boolean isContested = claim.grantedKw < claim.request.getRequestedKw()
+                && claim.hasFittingPledge(claim.grantedKw - claim.declinedKw);
+        boolean wasGranted = claim.grantedKw >= declinedKw && !isContested;
         claim.declinedKw =
                 wasGranted ? declinedKw : Math.clamp(claim.grantedKw - claim.sumHeldKw(), claim.declinedKw, declinedKw);
         claim.resource.declinedClaims.add(claim);

@@ -60,6 +60,12 @@ final class LocalClaim {
                         .sum();
     }
 
+    /** Returns whether a live or pending pledge has at most {@code limitKw}. */
+    boolean hasFittingPledge(long limitKw) {
+        return summarizeLiveKw().getMin() <= limitKw
+                || pledges.stream().anyMatch(pledge -> pledge.status == PLEDGE_STATUS_PENDING && pledge.kw <= limitKw);
+    }
+
     /** Returns the kW that stay consumed, but that no live pledge can use. They do not prevent a lower capacity. */
     long getUnusableKw() {
         return consumedKw + Math.clamp(grantedKw - summarizeLiveKw().getSum(), 0, declinedKw);

@@ -71,7 +71,8 @@ final class Grant {
     /** The grant stays, because an outcome that commits a sibling of the declined pledge may be in flight. */
     void addDecline(long kw) {
         long remainingKw = getGrantedKw() - declinedKw;
-        boolean wasGranted = kw <= remainingKw && getGrantedKw() >= request.getRequestedKw();
+        boolean wasGranted =
+                kw <= remainingKw && (getGrantedKw() >= request.getRequestedKw() || !hasFittingPledge(remainingKw));
         // Only the home knows which pledges a partial grant is for, so the live ones keep what they can use.
         declinedKw += wasGranted ? kw : Math.clamp(remainingKw - getLiveKw(), 0, kw);
     }
@@ -148,6 +149,11 @@ final class Grant {
     private long getLiveKw() {
         SharedClaim claim = resource.getHoldings().getClaims().find(round);
         return claim == null ? 0 : claim.sharedKw;
+    }
+
+    private boolean hasFittingPledge(long limitKw) {
+        SharedClaim claim = resource.getHoldings().getClaims().find(round);
+        return claim != null && claim.streamPledges().anyMatch(pledge -> pledge.getKw() <= limitKw);
     }
 
     private String getRowId() {

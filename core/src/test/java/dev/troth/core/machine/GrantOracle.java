@@ -91,7 +91,9 @@ final class GrantOracle {
         GrantModel grant = liveByRound.get(roundId);
         if (grant != null) {
             long declinedKw = grant.declinedKw + kw;
-            boolean wasGranted = grant.grantedKw >= Math.max(declinedKw, grant.request.getRequestedKw());
+            boolean isContested = grant.grantedKw < grant.request.getRequestedKw()
+                    && fitsAnyPledge(grant, grant.grantedKw - grant.declinedKw);
+            boolean wasGranted = grant.grantedKw >= declinedKw && !isContested;
             grant.declinedKw = wasGranted
                     ? declinedKw
                     : Math.clamp(grant.grantedKw - getTotalKw(grant), grant.declinedKw, declinedKw);
@@ -177,8 +179,11 @@ final class GrantOracle {
     }
 
     private long normalizeKw(GrantModel grant, long kw) {
-        boolean fitsOne = resource.listClaim(grant.roundId).stream().anyMatch(pledge -> pledge.terms.getKw() <= kw);
-        return Math.max(grant.grantedKw, fitsOne ? Math.min(kw, getTotalKw(grant)) : 0);
+        return Math.max(grant.grantedKw, fitsAnyPledge(grant, kw) ? Math.min(kw, getTotalKw(grant)) : 0);
+    }
+
+    private boolean fitsAnyPledge(GrantModel grant, long kw) {
+        return resource.listClaim(grant.roundId).stream().anyMatch(pledge -> pledge.terms.getKw() <= kw);
     }
 
     private long getTotalKw(GrantModel grant) {

@@ -58,6 +58,27 @@ class PartialGrantDeclineTest extends Scenario {
     }
 
     @Test
+    void consumesTheGrantIfNoSiblingFitsInIt() {
+        openRound(ROUND_ID, createRoundTerms(40));
+        openRound("north:later", createRoundTerms(1).setDeadlineMillis(DEADLINE + 10_000));
+        submitAccepted(ROUND_ID, "large", createShared("east:plant", 70));
+        submitAccepted(ROUND_ID, "small", createShared("east:plant", 30));
+        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 10));
+        submitAccepted("north:later", "whole", createShared("east:plant", 40));
+        submitAccepted("north:later", "remainder", createShared("east:plant", 10));
+        putResources(40, "east:plant");
+        federation.pause("west", DEADLINE + 6_000);
+        federation.runUntil(DEADLINE + 40);
+        // The home has requested 100 kW, and has not read the report of 40 kW.
+        federation.pause("home", DEADLINE + 1_000);
+        federation.runUntil(DEADLINE + 500);
+        declinePledge("east:small");
+        federation.runUntil(DEADLINE + 20_000);
+
+        assertThat(getRound("north:later").getCommittedKw()).isEqualTo(10);
+    }
+
+    @Test
     void lowersTheCapacityByTheWholeGrantOnceEveryPledgeIsDeclined() {
         declineLargePledge();
         declinePledge("east:small");
