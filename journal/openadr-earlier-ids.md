@@ -28,9 +28,17 @@ would need about k² ids. The replay cancels k. `cancelsTheEarlierIdOfAChainWith
 histories no longer stop at 8 such declines. Under rules version 1 an event can now have an interval of 0 kW, and an event that had lost an effect
 changes its id once at the upgrade.
 
-**Open.** The ids that 0.1.0 and 0.2.0 sent are still among 2^k, and a controller does not report its ids. The replay tries all of them up to k = 8.
-With more, the file must survive until that id's cancellation is answered.
-`omitsTheIdOfAnEarlierReleaseWithManyUnorderedDeclinesAfterFileIsLost` is the expected failure.
+**The ids of 0.1.0 and 0.2.0** are still among 2^k, because those releases could miss any decline. The replay tries every subset up to k = 8.
+Above that it tried only the prefixes, which a restart forgot, so one missed decline left a controller with two events.
+
+| Subsets above k = 8 | Result |
+| --- | --- |
+| Each prefix with up to one later decline (built) | Correct, but each subset has an id at each position. At k = 22, answering the cancellations took 21 s in the test |
+| Each prefix, and each single decline up to k = 22 | Chosen: about k²/2 more ids. `cancelsTheIdOfAnEarlierReleaseThatMissedOneOfManyEndedDeclinesAfterFileIsLost` was the expected failure |
+
+No complete fix exists. A missed read left no trace in the log, the file is lost, and a controller does not list its events. So all 2^k histories give the
+adapter the same inputs, and a cancellation must name the exact id. Only omission cancels them all, which the adapter does.
+`omitsTheIdOfAnEarlierReleaseThatMissedTwoOfManyEndedDeclinesAfterFileIsLost` is the expected failure.
 
 **Cost.** A second read of the feed at start, only if a current chain has an effect that expired since the file was written. More
 cancellations of ids that the controller never had. Two fields in the state file.

@@ -9,16 +9,21 @@ An effect of another product now takes no part in any id. The replay still cover
 release 0.2.0 or while the product was in doubt, is treated as one that is used again.
 `OpenAdrTest.keepsAnEventWhenAnOverlappingEffectOfAnotherProductIsDeclined` fails without the fix.
 
-It remains for an effect whose outcome cannot be verified. That depends on the federation file, and no read of an agent says whether a declined
-effect was ever sent. Leaving it out would make a cancelled id current whenever a home is missing from the file, so this was not built. The dispatched kW
-are right. `VenSessionTest.replacesAnEventWhenAnOverlappingUnverifiedEffectIsDeclined` is the expected failure.
+The adapter's own decline of an unsent effect [has its own reason](openadr-logged-answers.md), and changes no id either.
 
-Three narrower designs were rejected by reasoning, because each exchanges this replacement for a worse fault.
+## Another client declines an effect that cannot be verified
 
-| Keep the id if | Fault |
+Whether an effect is verified depends on the federation file, and the log does not say whether a declined one was ever sent.
+
+| Keep the id if | Result |
 | --- | --- |
-| The state file lists the event without the effect | An old file equals a current one. The id may have been cancelled since, or the controller may hold it with the declined effect. |
-| A stored list says that the effect was never sent | Every later id of the chain depends on that list, so a lost file leaves 2^k ids to cancel. |
-| This process has sent every version | The replacement moves to the next restart, which must keep ids. |
+| The effect is unverified now (reasoning) | A cancelled id becomes current whenever a home is missing from the file |
+| The state file lists the event without the effect (reasoning) | An old file equals a current one. The id may have been cancelled since |
+| A stored list says that the effect was never sent (reasoning) | Every later id of the chain depends on that list, so a lost file leaves 2^k ids to cancel |
+| The running process had that id, with equal content, at its previous read | Built, as `RetainedEventIds` |
 
-The adapter's own decline no longer replaces the event. See [openadr-logged-answers.md](openadr-logged-answers.md).
+The retained id is one that the log gave before the decline, so the replay already cancels it, and nothing is stored.
+`VenSessionTest.keepsAnEventWhenAnotherClientDeclinesOverlappingUnverifiedEffects` was the expected failure.
+
+A restart before the event ends still replaces it, with equal content, and must. Take a second history, in which a process without the state file has meanwhile
+cancelled the id, and the file is then restored. The log and the file are the same in both. Keeping the id would there send a cancelled one, which a controller may ignore.

@@ -146,6 +146,11 @@ final class ClientEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean isUnverified(String effectId) {
+        return unverifiedEffectsById.containsKey(effectId);
+    }
+
+    @Override
     public boolean isDeclinedUnsent(String effectId) {
         var key = new EffectHistory.Key(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED);
         return effectHistory.getEntry(key).getReason().equals(ResponseReasons.WITHHELD);

@@ -50,6 +50,9 @@ interface EffectLog {
     /** Returns whether the effect was declined with {@link ResponseReasons#WITHHELD}, as of the last snapshot. */
     boolean isDeclinedUnsent(String effectId);
 
+    /** Returns whether the effect's outcome cannot be verified. The effect may be declined. */
+    boolean isUnverified(String effectId);
+
     /** Returns, by effect id, the VEN's answer that acknowledged the effect. Another client's is omitted. */
     Map<String, Opt> readOptIns();
 

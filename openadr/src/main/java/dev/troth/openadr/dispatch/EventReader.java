@@ -20,6 +20,7 @@ final class EventReader {
     private final EffectLog log;
     private final SentEvents sentEvents;
     private final WithheldEffects withheldEffects;
+    private final RetainedEventIds retainedIds;
     private final boolean mayHaveLegacyIds;
 
     private WithheldEvents withheldEvents = new WithheldEvents(List.of(), List.of());
@@ -30,6 +31,7 @@ final class EventReader {
         this.log = log;
         this.sentEvents = sentEvents;
         this.withheldEffects = withheldEffects;
+        this.retainedIds = new RetainedEventIds(log, sentEvents);
         this.mayHaveLegacyIds = mayHaveLegacyIds;
     }
 
@@ -53,7 +55,7 @@ final class EventReader {
 
     CurrentEvents applyRead(LogRead read, Instant now) {
         EffectSnapshot snapshot = read.snapshot();
-        Map<String, Event> events = Event.indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN));
+        Map<String, Event> events = Event.indexById(retainedIds.computeEvents(snapshot, now));
         Set<String> existingIds = Set.copyOf(events.keySet());
         events.values().removeIf(event -> !event.getEnd().isAfter(now));
         Set<String> possiblyCancelledIds = listPossiblyCancelledIds(snapshot, events.keySet(), now);
@@ -66,7 +68,10 @@ final class EventReader {
             }
         }
         if (read.pastEvents() != null) {
-            sentEvents.addPastEvents(read.pastEvents(), events, now);
+            List<Event> pastEvents = read.pastEvents().stream()
+                    .filter(past -> !retainedIds.isPostponed(past.id()))
+                    .toList();
+            sentEvents.addPastEvents(pastEvents, events, now);
             sentEvents.setExistingIds(existingIds);
         }
         withheldEffects.recordRead(isFirstRead, read.time());

@@ -32,6 +32,9 @@ final class PastEvents {
     /** For the ids of releases before 0.3.0, a chain is replayed without each subset of at most this many declines. */
     static final int MAX_UNORDERED_DECLINE_COUNT = 8;
 
+    /** One missed decline among {@code k} gives about {@code k * k / 2} ids, so this limit also allows about 256. */
+    static final int MAX_SINGLE_MISS_DECLINE_COUNT = 22;
+
     /** A chain with at most this many homes is replayed without each set of them, and a larger one without each single home. */
     private static final int MAX_COMBINED_HOME_COUNT = 4;
 
@@ -280,13 +283,22 @@ final class PastEvents {
                         .forEach(id -> lastEffectsByEventId.merge(id, last, BinaryOperator.maxBy(END_ORDER))));
     }
 
-    /** Above the limit, returns only the prefixes: a restart forgot the declines of the effects that had ended. */
+    /**
+     * Above {@link #MAX_UNORDERED_DECLINE_COUNT}, returns each prefix, because a restart forgot the declines of the effects
+     * that had ended. Up to {@link #MAX_SINGLE_MISS_DECLINE_COUNT}, it also returns each single decline.
+     */
     private static Collection<Set<Change>> listSubsets(List<Change> declines) {
-        return declines.size() <= MAX_UNORDERED_DECLINE_COUNT
-                ? Sets.powerSet(new LinkedHashSet<>(declines))
-                : IntStream.rangeClosed(0, declines.size())
-                        .mapToObj(count -> Set.copyOf(declines.subList(0, count)))
-                        .toList();
+        if (declines.size() <= MAX_UNORDERED_DECLINE_COUNT) {
+            return Sets.powerSet(new LinkedHashSet<>(declines));
+        }
+        Set<Set<Change>> subsets = new LinkedHashSet<>();
+        for (int count = 0; count <= declines.size(); count++) {
+            subsets.add(Set.copyOf(declines.subList(0, count)));
+        }
+        if (declines.size() <= MAX_SINGLE_MISS_DECLINE_COUNT) {
+            declines.forEach(missed -> subsets.add(Set.of(missed)));
+        }
+        return subsets;
     }
 
     /** Returns an empty list for each chain of overlapping effects. An event depends only on its own chain. */

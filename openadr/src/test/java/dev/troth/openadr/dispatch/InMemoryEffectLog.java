@@ -120,6 +120,11 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean isUnverified(String effectId) {
+        return withheldEffects.keySet().stream().anyMatch(effect -> effect.id().equals(effectId));
+    }
+
+    @Override
     public boolean isDeclinedUnsent(String effectId) {
         return ResponseReasons.WITHHELD.equals(reasonsById.get(effectId));
     }

@@ -554,23 +554,30 @@ class VenSessionTest {
                 .containsExactly("a~8");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {PastEvents.MAX_UNORDERED_DECLINE_COUNT + 1, PastEvents.MAX_SINGLE_MISS_DECLINE_COUNT})
+    void cancelsTheIdOfAnEarlierReleaseThatMissedOneOfManyEndedDeclinesAfterFileIsLost(int declineCount)
+            throws IOException {
+        assertThat(upgradeWithoutFile(declineCount, 70, "e3")).containsExactly("a~" + declineCount);
+    }
+
     /** Expected failure: the VEN should be left with one event. */
     @Test
     @Tag("known-issue")
-    void omitsTheIdOfAnEarlierReleaseThatMissedOneOfManyEndedDeclinesAfterFileIsLost() throws IOException {
-        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT + 1, 70, "e3"))
+    void omitsTheIdOfAnEarlierReleaseThatMissedTwoOfManyEndedDeclinesAfterFileIsLost() throws IOException {
+        assertThat(upgradeWithoutFile(PastEvents.MAX_UNORDERED_DECLINE_COUNT + 1, 70, "e3", "e6"))
                 .hasSize(2)
                 .contains("a~9");
     }
 
-    /** Returns the ids that the VEN is left with at minute 80. Its event reflects every decline but {@code unreadId}. */
-    private Set<String> upgradeWithoutFile(int declineCount, int endMinute, String unreadId) throws IOException {
+    /** Returns the ids that the VEN is left with at minute 80. Its event reflects every decline but {@code unreadIds}. */
+    private Set<String> upgradeWithoutFile(int declineCount, int endMinute, String... unreadIds) throws IOException {
         List<String> declinedIds =
                 IntStream.range(0, declineCount).mapToObj(index -> "e" + index).toList();
         declinedIds.forEach(id -> log.addEffect(id, 1, 60, endMinute));
         declinedIds.reversed().forEach(log::declineEffectUnderVersion1);
         Set<String> sentDeclinedIds = new HashSet<>(declinedIds);
-        sentDeclinedIds.remove(unreadId);
+        sentDeclinedIds.removeAll(Set.of(unreadIds));
         log.time = toInstant(80);
         Event legacy = EventSchedule.listChainEvents(log.readSnapshot(NOW), sentDeclinedIds, NOW)
                 .getFirst();
@@ -1514,18 +1521,42 @@ class VenSessionTest {
                 .contains(tuple("b", true));
     }
 
-    /** Expected failure: the event never had the effect, so it should keep its id. */
     @Test
-    @Tag("known-issue")
-    void replacesAnEventWhenAnotherClientDeclinesAnOverlappingUnverifiedEffect() {
-        log.addEffect("w", 1, 60, 90);
+    void keepsAnEventWhenAnotherClientDeclinesOverlappingUnverifiedEffects() {
+        for (String effectId : List.of("w", "x")) {
+            addDeclinedUnverifiedEffect(effectId);
+
+            assertThat(session.pollEvents()).isEmpty();
+            assertThat(session.distributeEvents())
+                    .extracting(Event::id, Event::modificationNumber, Event::cancelled)
+                    .containsExactly(tuple("a", 0L, false));
+        }
+        assertThat(recordOpt(session, "a", 0, false)).isEqualTo(Reply.OK);
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new effect", "restart", "lost file"})
+    void cancelsARetainedIdWhenItIsReplaced(String cause) throws IOException {
+        Map<String, Event> heldEvents = new HashMap<>();
+        addDeclinedUnverifiedEffect("w");
+        applyDistribution(heldEvents);
+        assertThat(heldEvents).containsOnlyKeys("a");
+        switch (cause) {
+            case "new effect" -> log.addEffect("b", 1, 100, 130);
+            case "restart" -> session = createSession();
+            default -> restartWithoutFile();
+        }
+
+        applyDistribution(heldEvents);
+
+        assertThat(heldEvents.keySet()).singleElement().asString().startsWith("a~");
+    }
+
+    private void addDeclinedUnverifiedEffect(String effectId) {
+        log.addEffect(effectId, 1, 60, 90);
         log.withheldEffects.put(log.effects.getLast(), "unknown home");
-        log.declineEffect("w");
-
-        List<Event> events = session.distributeEvents();
-
-        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
-        assertThat(events.getLast().effects()).isEqualTo(events.getFirst().effects());
+        log.declineEffect(effectId);
     }
 
     /** Restarts on the file from before a repeat. Returns the version of {@code eventId} that the VEN has answered. */
