@@ -53,5 +53,9 @@ all keys existed. If it had a stream's last message, no slice could carry that m
 A rebuilding replica now offers its headers in `uncertified_headers` too, and collects the signatures, which members of 0.3.0 also send.
 That alone still linked the block if a partition outlasted the 10 s. So only a block of an ended epoch is linked: the epoch's end adds a message to every stream (`BlockRebuildTest`).
 
+**Linking ignored the rules version.** Under version 3 a replica may return to 0.3.0, which rejects such a certificate. `BlockRebuilder` now links only if the
+replica's latest block has version 4, whatever the damaged block's own version. Until then the block stays damaged, as in 0.3.0, and the replica keeps collecting
+signatures. `LinkedCertificateVersionTest` fails without that condition.
+
 **Limits.** The replay takes time in proportion to the history, and stops if two states do not fit in the heap. Links grow with the square of a range's length, so one has
 at most 2,048 headers. The last block of an epoch cannot be linked, because only its signatures authorize the next keys. Verifiers of 0.3.0 reject a linked certificate.

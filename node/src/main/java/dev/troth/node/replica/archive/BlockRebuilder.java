@@ -3,7 +3,9 @@ package dev.troth.node.replica.archive;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.archive.HeightRange;
 import dev.troth.node.replica.certification.BlockSigner;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Repairs the blocks that no replica has intact, from the inputs in a Raft log. A replica that asks for one gets its header, and
  * signs it in {@link CertificateRecovery}. A block of an ended key epoch that no majority signs again is linked to the
- * next block's certificate.
+ * next block's certificate, once rules version 4 is active.
  */
 public final class BlockRebuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockRebuilder.class);
@@ -245,10 +247,14 @@ public final class BlockRebuilder {
         if (history.findBlock(height) != null) {
             return true;
         }
+        ChainState state = Objects.requireNonNull(history.getChainState());
+        // Before version 4, the replica may return to release 0.3.0, which rejects a linked certificate.
+        if (!state.getRules().includes(Rules.VERSION_4)) {
+            return false;
+        }
         // The current keys exist, so the signatures come once a majority is connected. And only the end of an epoch
         // guarantees each stream a later batch, with which a slice can end.
-        if (block.getKeySet().getEpoch()
-                == Objects.requireNonNull(history.getChainState()).getKeySet().getEpoch()) {
+        if (block.getKeySet().getEpoch() == state.getKeySet().getEpoch()) {
             return false;
         }
         ArchivedBlock next = height < history.getCertifiedHeight() ? history.findBlock(height + 1) : null;
