@@ -84,9 +84,8 @@ public final class RebuiltEscrow {
         });
         List<ParticipationRow> rounds = new ArrayList<>();
         Table.LIVE_PARTICIPATION.scanRows(liveRows, ParticipationRow.parser(), rounds::add);
-        assertThat(participations.keySet())
-                .as("participations in the log")
-                .containsAll(rounds.stream().map(ParticipationRow::getRoundId).toList());
+        assertThat(rounds.stream().map(ParticipationRow::getRoundId))
+                .allMatch(participations::containsKey, "is in the log");
         Table.RETIRED_PARTICIPATION.scanRows(liveRows, ParticipationRow.parser(), rounds::add);
         int pledgeCount = 0;
         for (ParticipationRow row : rounds) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedOutputTest {
     private static final int SEED_COUNT = 150;
 
-    /** The workloads reach no overload limit, so the checksums alone miss some features. */
     @ParameterizedTest
     @CsvSource({"VERSION_1, 0", "VERSION_2, 19", "VERSION_3, 48"})
     void keepsTheFeaturesOfTheRelease(Rules rules, int featureCount) {
@@ -141,6 +141,20 @@ class ReleasedOutputTest {
                     return runUpTo(Rules.VERSION_3, seed, workload.federation, faulty, workload::run);
                 }))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void matchesVersion3WhenBlocksFollowStalls() {
+        assertThat(computeChecksum(seed -> {
+                    DisruptedWorkload workload = new DisruptedWorkload(seed, Rules.VERSION_3);
+                    SplittableRandom random = new SplittableRandom(seed);
+                    for (TestOrganization organization : workload.federation.getOrganizations()) {
+                        organization.blockCustomizer = block -> block.setBehindStall(random.nextBoolean());
+                    }
+                    workload.run();
+                    return workload.federation;
+                }))
+                .isEqualTo(-1310406846222268384L);
     }
 
     private static TestFederation runUpTo(

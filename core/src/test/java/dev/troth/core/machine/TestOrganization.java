@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -77,6 +78,9 @@ final class TestOrganization {
 
     /** A test of the comparison with {@link #rebuiltEscrow} withholds events from it. */
     Predicate<Event> rebuildFilter = _ -> true;
+
+    /** Sets the fields of each block that the leader chooses. */
+    Consumer<Block.Builder> blockCustomizer = _ -> {};
 
     private final RebuiltEscrow rebuiltEscrow = new RebuiltEscrow();
     private final Genesis genesis;
@@ -121,6 +125,7 @@ final class TestOrganization {
         if (rules.has(Feature.FLOW_CONTROL)) {
             builder.setMaxChargedBytes(maxChargedBytes);
         }
+        blockCustomizer.accept(builder);
         Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
         PreparedInput input = machine.prepare(height, block, deliveries, storedHeight);
         // The store advances between prepare and execute, as it can in a pipeline.
