@@ -45,19 +45,39 @@ The cost: at the limit of 100,000 requests on one resource, its passes are 1 s a
   request can be followed by a new pledge of the same kW. If the home gets both in one block, its request is unchanged, and the round waited until it expired.
   The owner now answers for every resource of which the home has accepted a shared pledge, at the cost of one scan of its pledges in the round.
   Answering for all would let a faulty home create a grant on every resource.
-- **A decline beside a partial grant** first consumed up to the pledge's kW. With 40 kW granted for pledges of 70 and 30, declining the 70 consumed all 40 when
-  the round parked, and it aborted for lack of the 30. Consuming nothing would leave 10 kW that prevent a lower capacity after both are declined. Exempting only pledges
-  that do not fit still aborted with 50 kW granted for two of 50. Always leaving siblings what they can use would let one with a false condition free a declined pledge's
-  grant. So that applies only if the pledge does not fit, or the grant is below the request.
-  A first request is for the claim's total, however. Declining the 30 before the home had lowered it left all 40 kW to the 70, which cannot use them, and a later round
-  committed them. A sibling must therefore fit in the grant's rest.
-  The opposite error remains: with 50 kW requested and granted, declining a 30 whose condition is false consumes 30 when the round parks, and it aborts. A request names no
-  pledge, so the owner cannot tell this from the decline of a requested one. Naming them was not tried.
-- **Priority after parking.** Every claim that did not wait first expected only unheld capacity. A round that parked during an owner's failover of 5 s lost its grant to a later
-  round with a grace of 2 minutes, never asked again, and expired, where version 3 finalized after 5.2 s. If parked claims always expected a recall to succeed, a round would
-  never stay parked behind a home that is cut off. So the owner remembers whether the claim's last wait timed out. Such a claim does not recall again, even after that home
-  has returned. Repeating it with a backoff was not tried.
 - **Old rounds' locks** lower a share, but not `expected_kw` of a waiting claim. Otherwise a round would finalize without capacity that is about to be released.
+
+## A decline beside other pledges
+
+A declined pledge's grant must stay consumed, but a request names no pledge. Four rules guessed whether the grant was for the declined one, and each had a wrong outcome.
+
+| Rule | Counterexample |
+| --- | --- |
+| Consume up to the pledge's kW | 40 kW granted for 70 and 30. Declining the 70 consumed all 40 when the round parked, and it aborted |
+| Exempt a pledge that does not fit | 50 kW granted for two of 50: the same abort |
+| Exempt it too if the grant is below the request | A first request is for the total. Declining the 30 left 40 kW to the 70, and a later round committed them |
+| And only if a sibling fits | 50 kW requested and granted. Declining a 30 whose condition was false aborted the round |
+
+Always leaving siblings what they can use lets one with a false condition free a declined pledge's grant. Naming the pledges in the request solves only the last row, because
+the home chooses among them after the report.
+
+The guess is unnecessary. It was needed only because parking turned the declined kW into a commitment, which excludes rivals and siblings alike. Now the grant retains them:
+rivals never get them, and siblings can until the outcome, exactly as if the round had not parked. Since they end as a commitment either way, they lower the rivals' `attainable_kw` at once.
+The cost errs toward refusing: if the round aborts, declining a pledge that was never requested consumes kW that were granted for its sibling.
+
+## A recall that times out
+
+If a parked claim expected only unheld capacity, a round that parked during a failover of 5 s lost its grant to a later round with a grace of 2 minutes, and expired. If it
+always expected a recall to succeed, it would never stay parked behind a home that is cut off. A flag on the claim, "my last wait timed out", fixed the first case. But nothing cleared
+it when that home returned, and the round expired again.
+
+| Option | Objection |
+| --- | --- |
+| Repeat with a backoff | A short one holds the round's other grants nearly all the time, and a long one misses the return |
+| Leave the recall in force | The returning round gives up a grant that perhaps nobody needs any longer |
+| **Mark the grant that was not released, until its home sends a request** | One more field in the report |
+
+The mark also solves a case that the flag could not express: with two later rounds, of which only the last is down, the repeated request recalls the other. The pass lost one of its steps.
 
 ## Tests
 

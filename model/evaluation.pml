@@ -30,7 +30,7 @@ inline decideRound(round, members) {
         :: else
         fi;
         do
-        :: toHome[homeClaim] ?? [REPORT, _, _, _, _, _, _, _] -> toHome[homeClaim] ?? REPORT, _, _, _, _, _, _, _
+        :: toHome[homeClaim] ?? [REPORT, _, _, _, _, _, _, _, _] -> toHome[homeClaim] ?? REPORT, _, _, _, _, _, _, _, _
         :: else -> break
         od;
         CURRENT.requestedKw = 0;

@@ -2,6 +2,7 @@
 
 hidden byte passRound, passClaim, otherRound, otherClaim, otherKw, slot, livePledges, livePledge, normalizedKw, raisedKw;
 hidden byte shareKw[CLAIM_COUNT], passExpectedKw[CLAIM_COUNT], passAttainableKw[CLAIM_COUNT], raisedRounds, passKeepKw;
+hidden byte availableShareKw[CLAIM_COUNT];
 hidden short freeKw, slotFreeKw;
 
 #define GRANTED_KW(claim) grants[claim].report.grantedKw
@@ -20,7 +21,7 @@ inline normalizeKw(availableKw) {
     normalizedKw = MAX(normalizedKw, GRANTED_KW(passClaim))
 }
 
-mtype = { BESIDE_NOTHING, BESIDE_INTENTS, BESIDE_EARLIER_SHARES, BESIDE_GRANTS, BESIDE_GRANTS_AND_SHARES };
+mtype = { BESIDE_NOTHING, BESIDE_INTENTS, BESIDE_EARLIER_SHARES, BESIDE_GRANTS };
 
 inline computeOtherKw(level) {
     if
@@ -30,12 +31,12 @@ inline computeOtherKw(level) {
     :: level == BESIDE_INTENTS ->
         otherKw = grants[otherClaim].intendedKw
     :: level == BESIDE_EARLIER_SHARES ->
-        otherKw = (otherRound < passRound -> shareKw[otherClaim] : grants[otherClaim].intendedKw)
+        otherKw = (grants[otherClaim].isRecallOverdue -> GRANTED_KW(otherClaim) :
+            (otherRound < passRound -> shareKw[otherClaim] : grants[otherClaim].intendedKw))
     :: level == BESIDE_GRANTS ->
         otherKw = (BUG == RECALLED_KW_GRANTED -> MIN(GRANTED_KW(otherClaim), shareKw[otherClaim]) : GRANTED_KW(otherClaim))
-    :: level == BESIDE_GRANTS_AND_SHARES ->
-        otherKw = MAX(GRANTED_KW(otherClaim), shareKw[otherClaim])
-    fi
+    fi;
+    otherKw = MAX(otherKw, grants[otherClaim].declinedKw)
 }
 
 /* Sets freeKw and normalizedKw to what passClaim can have beside takenKw and the other claims. */
@@ -70,6 +71,7 @@ inline computeShare() {
     computeFreeKw(BESIDE_INTENTS);
     passExpectedKw[passClaim] = normalizedKw;
     computeFreeKw(BESIDE_EARLIER_SHARES);
+    availableShareKw[passClaim] = normalizedKw;
     shareKw[passClaim] = MIN(freeKw, MIN(grants[passClaim].requestedKw, passExpectedKw[passClaim]))
 }
 
@@ -84,13 +86,8 @@ inline raiseGrant() {
 #define LAST grants[passClaim].report
 
 inline reportChanges() {
-    computeFreeKw(BESIDE_GRANTS_AND_SHARES);
     if
-    :: !IS_WAITING(passClaim) && grants[passClaim].lastRequestedKw > 0 ->
-        grants[passClaim].hasTimedOut = LAST.grantedKw < grants[passClaim].lastRequestedKw;
-        passExpectedKw[passClaim] = normalizedKw
-    /* A round that parked for another reason keeps its priority. */
-    :: grants[passClaim].lastRequestedKw == 0 && grants[passClaim].hasTimedOut -> passExpectedKw[passClaim] = normalizedKw
+    :: !IS_WAITING(passClaim) -> passExpectedKw[passClaim] = MIN(passExpectedKw[passClaim], availableShareKw[passClaim])
     :: else
     fi;
     passKeepKw = (BUG == NO_RECALL -> LAST.grantedKw : MIN(shareKw[passClaim], LAST.grantedKw));
@@ -98,7 +95,8 @@ inline reportChanges() {
     :: grants[passClaim].exists && (grants[passClaim].unreportedCount > 0 || HAS(raisedRounds, passRound) ||
             LAST.keepKw != passKeepKw || LAST.attainableKw != passAttainableKw[passClaim] ||
             (LAST.expectedKw != passExpectedKw[passClaim] && BUG != FREED_KW_NOT_REPORTED) ||
-            LAST.isWaiting != IS_WAITING(passClaim)) ->
+            LAST.isWaiting != IS_WAITING(passClaim) || LAST.isRecallOverdue != grants[passClaim].isRecallOverdue) ->
+        LAST.isRecallOverdue = grants[passClaim].isRecallOverdue;
         LAST.keepKw = passKeepKw;
         LAST.expectedKw = passExpectedKw[passClaim];
         LAST.attainableKw = passAttainableKw[passClaim];
@@ -109,7 +107,7 @@ inline reportChanges() {
         :: else ->
             assert(nfull(toHome[passClaim]));
             toHome[passClaim] ! REPORT, grants[passClaim].unreportedCount, LAST.grantedKw, LAST.keepKw, LAST.expectedKw,
-                LAST.attainableKw, LAST.isWaiting, LAST.isEarly
+                LAST.attainableKw, LAST.isWaiting, LAST.isEarly, LAST.isRecallOverdue
         fi;
         grants[passClaim].unreportedCount = 0
     :: else

@@ -46,8 +46,8 @@ inline applyReport(claim, answeredCount) {
         claims[claim].grantedKw = received.grantedKw;
         claims[claim].keepKw = received.keepKw;
         claims[claim].isWaiting = received.isWaiting;
-        claims[claim].isRepeatDue = received.isEarly && received.expectedKw < claims[claim].requestedKw &&
-            BUG != EARLY_REQUEST_NOT_REPEATED;
+        claims[claim].isRepeatDue = received.isRecallOverdue ||
+            (received.isEarly && received.expectedKw < claims[claim].requestedKw && BUG != EARLY_REQUEST_NOT_REPEATED);
         if
         :: !received.isEarly || BUG == EARLY_REPORT_EXCLUDES ->
             claims[claim].expectedKw = received.expectedKw;
@@ -61,7 +61,7 @@ inline applyReport(claim, answeredCount) {
 
 inline receiveAtHome(claim) {
     toHome[claim] ? messageKind, firstValue, received.grantedKw, received.keepKw, received.expectedKw, received.attainableKw,
-        received.isWaiting, received.isEarly;
+        received.isWaiting, received.isEarly, received.isRecallOverdue;
     if
     :: messageKind == REPORT && !IS_DECIDED(ROUND_OF(claim)) -> applyReport(claim, firstValue)
     :: messageKind == PROBE_ANSWER ->

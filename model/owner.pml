@@ -4,17 +4,17 @@ hidden byte messageKind, firstValue, secondValue, thirdValue, isEarlyRequest, co
 
 inline sendToHome(claim, kind, pledges) {
     assert(nfull(toHome[claim]));
-    toHome[claim] ! kind, pledges, 0, 0, 0, 0, false, false
+    toHome[claim] ! kind, pledges, 0, 0, 0, 0, false, false, false
 }
 
 inline requestPass(claim) {
     dueOrganizations = dueOrganizations | ((claimPledges[claim] != 0 && sharedPledges != 0) -> BIT(OWNER_OF(claim)) : 0)
 }
 
-/* Declined pledges consume the freed kW first. */
-inline lowerGrant(claim, remainingKw) {
+/* Declined pledges consume what exceeds both remainingKw and usableKw. */
+inline lowerGrant(claim, remainingKw, usableKw) {
     CHECK(COVERED_GRANT, remainingKw <= GRANTED_KW(claim));
-    consumedKw = MAX(0, MIN(grants[claim].declinedKw, GRANTED_KW(claim) - remainingKw));
+    consumedKw = MAX(0, MIN(grants[claim].declinedKw, MAX(GRANTED_KW(claim), grants[claim].declinedKw) - MAX(remainingKw, usableKw)));
     grants[claim].declinedKw = grants[claim].declinedKw - consumedKw;
     takenKw[claim] = takenKw[claim] + (BUG == DECLINED_KW_RELEASED -> 0 : consumedKw);
     GRANTED_KW(claim) = remainingKw
@@ -29,12 +29,12 @@ inline issueEffects(pledges) {
 inline applyOutcome(claim, committedPledges, deferredPledges) {
     CHECK(COVERED_GRANT, SHARED_KW(claim, committedPledges) <= GRANTED_KW(claim));
     grants[claim].declinedKw = MAX(0, grants[claim].declinedKw - SHARED_KW(claim, committedPledges & declined));
-    lowerGrant(claim, SHARED_KW(claim, committedPledges));
+    lowerGrant(claim, SHARED_KW(claim, committedPledges), 0);
     takenKw[claim] = takenKw[claim] + GRANTED_KW(claim) -
         sumKw[claimPledges[claim] & ~(sharedPledges | committedPledges | declined | withdrawn)];
     grants[claim].exists = false;
-    grants[claim].hasTimedOut = false;
-    grants[claim].lastRequestedKw = 0;
+    grants[claim].isRecallOverdue = false;
+    grants[claim].report.isRecallOverdue = false;
     grants[claim].requestedKw = 0;
     grants[claim].intendedKw = 0;
     grants[claim].declinedKw = 0;
@@ -58,10 +58,10 @@ inline receiveAtOwner(claim) {
     toOwner[claim] ? messageKind, firstValue, secondValue, thirdValue, isEarlyRequest;
     if
     :: messageKind == REQUEST ->
-        lowerGrant(claim, firstValue);
+        lowerGrant(claim, firstValue, SHARED_KW(claim, ~(withdrawn | declined)));
         grants[claim].exists = true;
         grants[claim].requestedKw = secondValue;
-        grants[claim].lastRequestedKw = secondValue;
+        grants[claim].isRecallOverdue = false;
         grants[claim].intendedKw = thirdValue;
         grants[claim].report.isEarly = isEarlyRequest;
         grants[claim].unreportedCount++;
@@ -80,16 +80,11 @@ inline receiveAtOwner(claim) {
 /* The grant stays, because an outcome that commits a sibling may be in flight. */
 inline declinePledge(claim, pledge) {
     declined = declined | BIT(pledge);
-    consumedKw = GRANTED_KW(claim) - grants[claim].declinedKw;
-    if
-    :: kw[pledge] > consumedKw || GRANTED_KW(claim) < grants[claim].lastRequestedKw ->
-        consumedKw = MAX(0, consumedKw - SHARED_KW(claim, ~(withdrawn | declined)))
-    :: else
-    fi;
-    grants[claim].declinedKw = grants[claim].declinedKw + MIN(consumedKw, SHARED_KW(claim, BIT(pledge)));
+    grants[claim].declinedKw = MAX(grants[claim].declinedKw,
+        MIN(GRANTED_KW(claim), grants[claim].declinedKw + SHARED_KW(claim, BIT(pledge))));
     minTakenKw[claim] = MAX(minTakenKw[claim], grants[claim].declinedKw);
     if
-    :: BUG == DECLINE_LOWERS_GRANT -> secondValue = GRANTED_KW(claim) - grants[claim].declinedKw; lowerGrant(claim, secondValue)
+    :: BUG == DECLINE_LOWERS_GRANT -> secondValue = GRANTED_KW(claim) - grants[claim].declinedKw; lowerGrant(claim, secondValue, 0)
     :: else
     fi;
     sendToHome(claim, DECLINE, BIT(pledge));
@@ -99,5 +94,14 @@ inline declinePledge(claim, pledge) {
 inline expireRequest(claim) {
     GRANTED_KW(claim) = (BUG == TIMEOUT_LOWERS_GRANT -> 0 : GRANTED_KW(claim));
     grants[claim].requestedKw = GRANTED_KW(claim);
+    for (otherRound : 0 .. ROUND_COUNT - 1) {
+        otherClaim = CLAIM(otherRound, OWNER_OF(claim));
+        if
+        :: grants[otherClaim].unreportedCount == 0 && grants[otherClaim].report.keepKw < GRANTED_KW(otherClaim) ->
+            grants[otherClaim].isRecallOverdue = true;
+            grants[otherClaim].requestedKw = GRANTED_KW(otherClaim)
+        :: else
+        fi
+    }
     requestPass(claim)
 }

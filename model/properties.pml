@@ -24,7 +24,9 @@ inline checkCapacity() {
                 if
                 :: HAS(window[checkedRound] & window[ROUND_OF(checkedClaim)], checkedSlot) ->
                     countedKw = countedKw + sumKw[claimPledges[checkedRival] & committed] + claims[checkedRival].grantedKw;
-                    slotTakenKw = slotTakenKw + takenKw[checkedRival]
+                    slotTakenKw = slotTakenKw + takenKw[checkedRival];
+                    /* CONSUMED_DECLINE checks that these kW never become free. */
+                    slotTakenKw = slotTakenKw + (checkedRival == checkedClaim -> 0 : grants[checkedRival].declinedKw)
                 :: else
                 fi
             }

@@ -19,7 +19,7 @@ mtype = { REQUEST, PROBE, OUTCOME, ACTIVATE, NOTICE, WITHDRAWN, REPORT, PROBE_AN
 
 typedef Report {
     byte grantedKw, keepKw, expectedKw, attainableKw;
-    bool isWaiting, isEarly
+    bool isWaiting, isEarly, isRecallOverdue
 };
 
 /*
@@ -27,7 +27,7 @@ typedef Report {
  * a sequence, a REPORT begins with the number of requests since the last report, so that the state space stays finite.
  */
 chan toOwner[CLAIM_COUNT] = [10] of { mtype, byte, byte, byte, bool };
-chan toHome[CLAIM_COUNT] = [10] of { mtype, byte, byte, byte, byte, byte, bool, bool };
+chan toHome[CLAIM_COUNT] = [10] of { mtype, byte, byte, byte, byte, byte, bool, bool, bool };
 
 #define OPEN 0
 #define ATTEMPT 1
@@ -46,11 +46,11 @@ HomeClaim claims[CLAIM_COUNT];
 byte phase[ROUND_COUNT];
 byte dueRounds, earlyRequestedRounds, homeActive, committed, deferred, applied, homeLost, fresh, probed, overdue;
 
-/* The owners. `report` is the last one, and has the grant. A timeout lowers requestedKw, but not lastRequestedKw. */
+/* The owners. `report` is the last one, and has the grant. A timeout lowers requestedKw. */
 typedef Grant {
     Report report;
-    byte requestedKw, lastRequestedKw, intendedKw, declinedKw, unreportedCount;
-    bool exists, hasTimedOut
+    byte requestedKw, intendedKw, declinedKw, unreportedCount;
+    bool exists, isRecallOverdue
 };
 Grant grants[CLAIM_COUNT];
 /* Firm holds, commitments, and what declined pledges have consumed. */

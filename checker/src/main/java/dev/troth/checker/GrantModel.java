@@ -17,10 +17,12 @@ import java.util.Map;
 
 /** Follows the grants of one organization's resources, and checks each change and each report. */
 final class GrantModel {
+    private record EndedGrant(long claimedKw, long declinedKw, long consumedKw) {}
+
     private final Violations violations;
 
-    /** The grants that the current block ended, each with its {@code consumed_kw}. */
-    private final Map<LocalClaim, Long> endedGrants = new LinkedHashMap<>();
+    /** The grants that the current block ended. */
+    private final Map<LocalClaim, EndedGrant> endedGrants = new LinkedHashMap<>();
 
     GrantModel(Violations violations) {
         this.violations = violations;
@@ -38,9 +40,10 @@ final class GrantModel {
             violations.add(
                     GRANTS, "%s has %d kW, but its home keeps %d kW", claim, claim.grantedKw, request.getKeepKw());
         }
-        checkConsumed(claim, event.getConsumedKw(), Math.min(claim.declinedKw, claim.grantedKw - request.getKeepKw()));
-        claim.declinedKw = Math.max(0, claim.declinedKw - event.getConsumedKw());
-        lowerGrant(claim, request.getKeepKw(), event.getConsumedKw());
+        long usableKw = Math.max(request.getKeepKw(), claim.sumHeldKw());
+        checkConsumed(claim, event.getConsumedKw(), Math.min(claim.declinedKw, claim.getClaimedKw() - usableKw));
+        claim.setAmounts(request.getKeepKw(), Math.max(0, claim.declinedKw - event.getConsumedKw()));
+        addConsumedKw(claim, event.getConsumedKw());
         claim.request = request;
         claim.demandedKw = request.getRequestedKw();
         claim.resource.grants.add(claim);
@@ -59,7 +62,7 @@ final class GrantModel {
                 || report.getExpectedKw() > report.getAttainableKw()) {
             violations.add(GRANTS, "%s answered %s with %s", claim, Json.print(claim.request), Json.print(report));
         }
-        claim.setGrantedKw(report.getGrantedKw());
+        claim.setAmounts(report.getGrantedKw(), claim.declinedKw);
         claim.demandedKw = report.getWaiting() ? claim.demandedKw : claim.grantedKw;
         checkEstimates(claim, report);
     }
@@ -69,38 +72,36 @@ final class GrantModel {
             violations.add(CORRECT_ANSWERS, "%s ended without its home's outcome", claim);
         }
         claim.committableKw = claim.grantedKw;
-        lowerGrant(claim, 0, event.getConsumedKw());
+        endedGrants.put(claim, new EndedGrant(claim.getClaimedKw(), claim.declinedKw, event.getConsumedKw()));
+        claim.setAmounts(0, 0);
+        addConsumedKw(claim, event.getConsumedKw());
         claim.request = GrantRequest.getDefaultInstance();
         claim.resource.grants.remove(claim);
-        endedGrants.put(claim, event.getConsumedKw());
     }
 
     /** Call it when {@code pledge} has become both accepted and declined before the outcome. */
     void applyDecline(LocalClaim claim, LocalPledge pledge) {
         long replacedKw = pledge.predecessor != null && pledge.predecessor.isCancelled() ? pledge.predecessor.kw : 0;
         long declinedKw = claim.declinedKw + Math.max(0, pledge.kw - replacedKw);
-        boolean isContested = claim.grantedKw < claim.request.getRequestedKw()
-                && claim.hasFittingPledge(claim.grantedKw - claim.declinedKw);
-        boolean wasGranted = claim.grantedKw >= declinedKw && !isContested;
-        claim.declinedKw =
-                wasGranted ? declinedKw : Math.clamp(claim.grantedKw - claim.sumHeldKw(), claim.declinedKw, declinedKw);
+        claim.setAmounts(claim.grantedKw, Math.min(declinedKw, claim.getClaimedKw()));
         claim.resource.declinedClaims.add(claim);
     }
 
     void endBlock() {
-        endedGrants.forEach((claim, consumedKw) -> {
-            long committedKw = claim.pledges.stream()
-                    .filter(pledge -> pledge.declinedBeforeOutcome)
-                    .mapToLong(pledge -> pledge.committedKw)
-                    .sum();
-            checkConsumed(claim, consumedKw, Math.min(claim.declinedKw - committedKw, claim.committableKw));
+        endedGrants.forEach((claim, ended) -> {
+            long declinedKw = ended.declinedKw();
+            long freedKw = ended.claimedKw();
+            for (LocalPledge pledge : claim.pledges) {
+                declinedKw -= pledge.declinedBeforeOutcome ? pledge.committedKw : 0;
+                freedKw -= pledge.committedKw;
+            }
+            checkConsumed(claim, ended.consumedKw(), Math.min(declinedKw, freedKw));
             claim.committableKw = 0;
         });
         endedGrants.clear();
     }
 
-    private static void lowerGrant(LocalClaim claim, long grantedKw, long consumedKw) {
-        claim.setGrantedKw(grantedKw);
+    private static void addConsumedKw(LocalClaim claim, long consumedKw) {
         claim.consumedKw += consumedKw;
         claim.resource.claim(claim.window, consumedKw);
     }

@@ -22,7 +22,7 @@ final class LocalClaim {
     /** The grant, or the request while that is unanswered or waiting. */
     long demandedKw;
 
-    /** The part of the grant that declined pledges consume when it falls. */
+    /** What was granted and then declined, and is not consumed yet. No other round can have it. */
     long declinedKw;
 
     /** What declined pledges have consumed of the grant, apart from their commitments. */
@@ -37,9 +37,15 @@ final class LocalClaim {
         this.window = window;
     }
 
-    void setGrantedKw(long newGrantedKw) {
-        resource.claim(window, newGrantedKw - grantedKw);
+    void setAmounts(long newGrantedKw, long newDeclinedKw) {
+        long previousKw = getClaimedKw();
         grantedKw = newGrantedKw;
+        declinedKw = newDeclinedKw;
+        resource.claim(window, getClaimedKw() - previousKw);
+    }
+
+    long getClaimedKw() {
+        return Math.max(grantedKw, declinedKw);
     }
 
     /** Returns the amounts of the accepted pledges that are not declined. */
@@ -60,15 +66,9 @@ final class LocalClaim {
                         .sum();
     }
 
-    /** Returns whether a live or pending pledge has at most {@code limitKw}. */
-    boolean hasFittingPledge(long limitKw) {
-        return summarizeLiveKw().getMin() <= limitKw
-                || pledges.stream().anyMatch(pledge -> pledge.status == PLEDGE_STATUS_PENDING && pledge.kw <= limitKw);
-    }
-
     /** Returns the kW that stay consumed, but that no live pledge can use. They do not prevent a lower capacity. */
     long getUnusableKw() {
-        return consumedKw + Math.clamp(grantedKw - summarizeLiveKw().getSum(), 0, declinedKw);
+        return consumedKw + Math.clamp(getClaimedKw() - summarizeLiveKw().getSum(), 0, declinedKw);
     }
 
     @Override

@@ -141,7 +141,8 @@ final class ResourceModel {
         return fitsIf(own.window, sign -> {
             claim(own.window, sign * kw);
             for (LocalClaim other : grants) {
-                claim(other.window, sign * ((other.equals(own) ? 0 : grantKw.applyAsLong(other)) - other.grantedKw));
+                long otherKw = other.equals(own) ? 0 : Math.max(other.declinedKw, grantKw.applyAsLong(other));
+                claim(other.window, sign * (otherKw - other.getClaimedKw()));
             }
             for (LocalPledge other : lockRequests) {
                 if (!other.precommitted && !other.isCancelled()) {
@@ -173,7 +174,7 @@ final class ResourceModel {
                 claim(holder.window, -sign * holder.claimedKw);
             }
         }
-        grants.forEach(grant -> claim(grant.window, -sign * grant.grantedKw));
+        grants.forEach(grant -> claim(grant.window, -sign * grant.getClaimedKw()));
     }
 
     /** The model claims only a replacement's increase, but the resource may hold up to all of it. */

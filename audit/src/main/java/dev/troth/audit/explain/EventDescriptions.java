@@ -207,6 +207,7 @@ public final class EventDescriptions {
         return report.getGrantedKw() + " kW of " + report.getResource() + " (request " + report.getSequence() + ", "
                 + report.getExpectedKw() + " kW expected, " + report.getAttainableKw() + " kW attainable"
                 + (recalledKw == 0 ? "" : ", " + recalledKw + " kW recalled")
+                + (report.getRecallOverdue() ? ", recall overdue" : "")
                 + (report.getWaiting() ? ", waiting)" : ")");
     }
 

@@ -79,7 +79,7 @@ final class Claim {
         keepKw = report.getKeepKw();
         unanswered = false;
         waiting = report.getWaiting();
-        repeatDue = report.getEarly() && report.getExpectedKw() < requestedKw;
+        repeatDue = report.getRecallOverdue() || (report.getEarly() && report.getExpectedKw() < requestedKw);
         // Pledges and holds still change after an early report, so it must not exclude a pledge.
         if (!report.getEarly()) {
             expectedKw = report.getExpectedKw();

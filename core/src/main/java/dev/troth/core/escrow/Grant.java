@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The kW of one resource that one round's home may commit to its shared pledges. It lasts from the first request to the
  * outcome, and so can outlast its {@link SharedClaim}. Only a request or the outcome lowers it.
+ *
+ * <p>Only the home knows which pledges a grant is for. A decline therefore takes granted kW from all other rounds at once,
+ * but not from the live pledges of its own round.
  */
 final class Grant {
     final ResourceActor resource;
@@ -28,7 +31,6 @@ final class Grant {
     private @Nullable GrantReport report;
 
     private long declinedKw;
-    private boolean timedOut;
     private boolean hasRow;
     private boolean hasEnded;
 
@@ -42,7 +44,6 @@ final class Grant {
         untilMillis = row.getUntilMillis();
         report = row.hasReport() ? row.getReport() : null;
         declinedKw = row.getDeclinedKw();
-        timedOut = row.getTimedOut();
         hasRow = true;
     }
 
@@ -57,24 +58,18 @@ final class Grant {
         report = event.getTakenByCount() == 0
                 ? event
                 : event.toBuilder().clearTakenBy().build();
-        if (!event.getWaiting() && request.getRequestedKw() > 0) {
-            timedOut = event.getGrantedKw() < request.getRequestedKw();
-        }
     }
 
     void applyEnded() {
         request = GrantRequest.getDefaultInstance();
         report = null;
+        declinedKw = 0;
         hasEnded = true;
     }
 
     /** The grant stays, because an outcome that commits a sibling of the declined pledge may be in flight. */
     void addDecline(long kw) {
-        long remainingKw = getGrantedKw() - declinedKw;
-        boolean wasGranted =
-                kw <= remainingKw && (getGrantedKw() >= request.getRequestedKw() || !hasFittingPledge(remainingKw));
-        // Only the home knows which pledges a partial grant is for, so the live ones keep what they can use.
-        declinedKw += wasGranted ? kw : Math.clamp(remainingKw - getLiveKw(), 0, kw);
+        declinedKw = Math.min(declinedKw + kw, getHeldKw());
     }
 
     Window getWindow() {
@@ -95,6 +90,11 @@ final class Grant {
         return report == null ? request.getKeepKw() : report.getGrantedKw();
     }
 
+    /** Returns what no other round can have. */
+    long getHeldKw() {
+        return Math.max(getGrantedKw(), declinedKw);
+    }
+
     /** A request times out only after its first answer, so a delayed pass still serves it. */
     long getRequestedKw(long nowMillis) {
         return report == null || (isWaiting() && nowMillis < untilMillis) ? request.getRequestedKw() : getGrantedKw();
@@ -104,18 +104,27 @@ final class Grant {
         return report != null && report.getWaiting();
     }
 
-    /** Returns whether the home has released the grant although no recall for it has failed. */
-    boolean isReleased() {
-        return request.getRequestedKw() == 0 && !timedOut;
+    boolean isRecalled() {
+        return report != null && report.getKeepKw() < report.getGrantedKw();
+    }
+
+    /** Returns whether a request of the resource has timed out during a recall that the home has yet to answer. */
+    boolean isRecallOverdue() {
+        return report != null && report.getRecallOverdue();
     }
 
     long getUntilMillis() {
         return untilMillis;
     }
 
-    /** Returns the part of the grant that declined pledges consume when it falls. */
+    /** Returns the part of {@link #getHeldKw} that never becomes free. The outcome commits or consumes it. */
     long getDeclinedKw() {
         return declinedKw;
+    }
+
+    /** Returns the declined kW that neither {@code keepKw} nor the live pledges need. */
+    long getUnusableKw(long keepKw) {
+        return Math.clamp(getHeldKw() - Math.max(keepKw, getLiveKw()), 0, declinedKw);
     }
 
     /** Returns the part of the grant that prevents lower limits. It covers every outcome's commitments that are not declined. */
@@ -139,8 +148,7 @@ final class Grant {
                 .setRoundId(round.getId())
                 .setRequest(request)
                 .setUntilMillis(untilMillis)
-                .setDeclinedKw(declinedKw)
-                .setTimedOut(timedOut);
+                .setDeclinedKw(declinedKw);
         GrantRow row = (report == null ? builder : builder.setReport(report)).build();
         sources.add(output -> output.accept(Table.GRANT.encodeRow(row, getRowId())));
         hasRow = true;
@@ -149,11 +157,6 @@ final class Grant {
     private long getLiveKw() {
         SharedClaim claim = resource.getHoldings().getClaims().find(round);
         return claim == null ? 0 : claim.sharedKw;
-    }
-
-    private boolean hasFittingPledge(long limitKw) {
-        SharedClaim claim = resource.getHoldings().getClaims().find(round);
-        return claim != null && claim.streamPledges().anyMatch(pledge -> pledge.getKw() <= limitKw);
     }
 
     private String getRowId() {

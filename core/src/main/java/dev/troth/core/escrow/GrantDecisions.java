@@ -64,7 +64,7 @@ final class GrantDecisions {
                         .setRequest(request.toBuilder().clearResource())
                         .setUntilMillis(nowMillis + request.getTimeoutMillis());
                 if (grant != null) {
-                    event.setConsumedKw(Math.min(grant.getDeclinedKw(), grant.getGrantedKw() - request.getKeepKw()));
+                    event.setConsumedKw(grant.getUnusableKw(request.getKeepKw()));
                 }
                 changes.add(new GrantChange(
                         resource, createEvent(round).setGrantRequested(event).build()));
@@ -110,7 +110,7 @@ final class GrantDecisions {
     private static GrantChange endGrant(Usage usage) {
         Grant grant = usage.grant;
         long consumedKw =
-                Math.clamp(grant.getDeclinedKw() - usage.declinedKw, 0, grant.getGrantedKw() - usage.committedKw);
+                Math.clamp(grant.getDeclinedKw() - usage.declinedKw, 0, grant.getHeldKw() - usage.committedKw);
         return new GrantChange(
                 grant.resource,
                 createEvent(grant.round)

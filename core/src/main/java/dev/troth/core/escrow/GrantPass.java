@@ -5,6 +5,8 @@ import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +24,20 @@ final class GrantPass {
         final Grant grant;
         final Window window;
         final long requestedKw;
+        final long declinedKw;
+        final boolean isRecallOverdue;
+
+        /** At least {@link #declinedKw}. */
         final long intendedKw;
+
         final long smallestKw;
         final long totalKw;
 
         long attainableKw;
         long expectedKw;
+
+        /** What is free beside the earlier claims' shares, and what the later ones would not release. */
+        long availableKw;
 
         /** What the claim is entitled to by its priority. */
         long shareKw;
@@ -37,15 +47,18 @@ final class GrantPass {
         /** What the capacity currently counts as locked for this claim. */
         long enteredKw;
 
-        Claim(Grant grant, @Nullable SharedClaim pledges, long nowMillis) {
+        Claim(Grant grant, @Nullable SharedClaim pledges, long nowMillis, boolean hasTimeout) {
             this.grant = grant;
             window = grant.getWindow();
-            requestedKw = grant.getRequestedKw(nowMillis);
-            intendedKw = grant.getRequest().getIntendedKw();
+            declinedKw = grant.getDeclinedKw();
+            isRecallOverdue = grant.isRecallOverdue() || (hasTimeout && grant.isRecalled());
+            // A home that does not answer gets nothing more.
+            requestedKw = isRecallOverdue ? grant.getGrantedKw() : grant.getRequestedKw(nowMillis);
+            intendedKw = Math.max(grant.getRequest().getIntendedKw(), declinedKw);
             smallestKw = pledges == null ? 0 : pledges.getSmallestKw();
             totalKw = pledges == null ? 0 : pledges.sharedKw;
             grantedKw = grant.getGrantedKw();
-            enteredKw = grantedKw;
+            enteredKw = grant.getHeldKw();
         }
 
         /** Returns how much of {@code freeKw} the pledges may be able to use, and at least the grant. */
@@ -57,9 +70,9 @@ final class GrantPass {
             return grantedKw < requestedKw;
         }
 
-        /** A round that parked for another reason keeps its priority, so it can ask again when that reason ends. */
-        boolean expectsRecall() {
-            return isWaiting() || grant.isReleased();
+        /** Returns what no recall is expected to free. */
+        long getRetainedKw() {
+            return isRecallOverdue ? grant.getHeldKw() : declinedKw;
         }
     }
 
@@ -76,10 +89,11 @@ final class GrantPass {
         capacity = holdings.getCapacity();
         lockRequests = resource.hasLockRequests() ? resource.getLockQueue().listRequests() : List.of();
         claims = new ArrayList<>(holdings.getGrants().size());
+        boolean hasTimeout = holdings.getGrants().getNextTimeoutMillis() <= nowMillis;
         for (Grant grant : holdings.getGrants().listByPriority()) {
             SharedClaim pledges = holdings.getClaims().find(grant.round);
             pledgeCount += pledges == null ? 0 : pledges.pledgeCount;
-            claims.add(new Claim(grant, pledges, nowMillis));
+            claims.add(new Claim(grant, pledges, nowMillis, hasTimeout));
         }
     }
 
@@ -88,7 +102,6 @@ final class GrantPass {
         computeEstimates();
         computeShares();
         raiseGrants();
-        computeImmediateAmounts();
         claims.forEach(claim -> enterKw(claim, claim.grant.getGrantedKw()));
 
         GrantRivals rivals = new GrantRivals(resource);
@@ -100,9 +113,9 @@ final class GrantPass {
             if (reportCount == reportLimit) {
                 return false;
             }
-            if (claim.expectedKw < claim.totalKw) {
+            if (report.getExpectedKw() < claim.totalKw) {
                 report = report.toBuilder()
-                        .addAllTakenBy(rivals.listTakerIds(claim.grant.round, claim.expectsRecall()))
+                        .addAllTakenBy(rivals.listTakerIds(claim.grant.round, claim.isWaiting()))
                         .build();
             }
             reportCount++;
@@ -126,14 +139,19 @@ final class GrantPass {
     }
 
     private void computeEstimates() {
-        claims.forEach(claim -> claim.attainableKw = claim.normalizeKw(capacity.getAttainableKw(claim.window)));
-        claims.forEach(claim -> addIntent(claim, 1));
+        computeFreeAmounts(claim -> claim.declinedKw, (claim, kw) -> claim.attainableKw = kw);
+        computeFreeAmounts(claim -> claim.intendedKw, (claim, kw) -> claim.expectedKw = kw);
+    }
+
+    /** Gives {@code consumer} what each claim can use beside the {@code takenKw} of the others. */
+    private void computeFreeAmounts(ToLongFunction<Claim> takenKw, ObjLongConsumer<Claim> consumer) {
+        claims.forEach(claim -> addTakenKw(claim, takenKw.applyAsLong(claim)));
         for (Claim claim : claims) {
-            addIntent(claim, -1);
-            claim.expectedKw = claim.normalizeKw(capacity.getAttainableKw(claim.window));
-            addIntent(claim, 1);
+            addTakenKw(claim, -takenKw.applyAsLong(claim));
+            consumer.accept(claim, claim.normalizeKw(capacity.getAttainableKw(claim.window)));
+            addTakenKw(claim, takenKw.applyAsLong(claim));
         }
-        claims.forEach(claim -> addIntent(claim, -1));
+        claims.forEach(claim -> addTakenKw(claim, -takenKw.applyAsLong(claim)));
     }
 
     private void computeShares() {
@@ -146,7 +164,8 @@ final class GrantPass {
         addLockRequests(1);
         claims.forEach(claim -> enterKw(claim, claim.intendedKw));
         for (Claim claim : claims) {
-            claim.shareKw = Math.clamp(getFreeKw(claim), 0, Math.min(claim.requestedKw, claim.expectedKw));
+            claim.availableKw = getFreeKw(claim);
+            claim.shareKw = Math.clamp(claim.availableKw, 0, Math.min(claim.requestedKw, claim.expectedKw));
             if (claim.shareKw > claim.grantedKw) {
                 demanded.add(capacity.getConflictSpan(claim.window));
             } else if (claim.shareKw < claim.grantedKw && !demanded.overlaps(claim.window)) {
@@ -168,46 +187,38 @@ final class GrantPass {
         }
     }
 
-    /** A claim that expects no recall expects only what a new request would get at once. */
-    private void computeImmediateAmounts() {
-        addLockRequests(1);
-        claims.forEach(claim -> enterKw(claim, Math.max(claim.grantedKw, claim.shareKw)));
-        for (Claim claim : claims) {
-            if (!claim.expectsRecall() && claim.expectedKw > claim.grantedKw) {
-                claim.expectedKw = claim.normalizeKw(getFreeKw(claim));
-            }
-        }
-        addLockRequests(-1);
-    }
-
     private static GrantReport createReport(Claim claim) {
+        // A claim that does not wait expects the share that a new request would get.
+        long expectedKw =
+                claim.isWaiting() ? claim.expectedKw : Math.min(claim.expectedKw, claim.normalizeKw(claim.availableKw));
         return GrantReport.newBuilder()
                 .setSequence(claim.grant.getRequest().getSequence())
                 .setGrantedKw(claim.grantedKw)
                 .setKeepKw(Math.min(claim.shareKw, claim.grantedKw))
-                .setExpectedKw(claim.expectedKw)
+                .setExpectedKw(expectedKw)
                 .setAttainableKw(claim.attainableKw)
                 .setWaiting(claim.isWaiting())
                 .setEarly(claim.grant.getRequest().getEarly())
+                .setRecallOverdue(claim.isRecallOverdue)
                 .build();
     }
 
     /** Returns what fits beside commitments, firm holds, locks and what is entered for the other claims. */
     private long getFreeKw(Claim claim) {
-        long enteredKw = claim.enteredKw;
-        enterKw(claim, 0);
+        capacity.add(claim.window, 0, 0, -claim.enteredKw);
         long freeKw = capacity.getUnlockedKw(claim.window);
-        enterKw(claim, enteredKw);
+        capacity.add(claim.window, 0, 0, claim.enteredKw);
         return freeKw;
     }
 
     private void enterKw(Claim claim, long kw) {
-        capacity.add(claim.window, 0, 0, kw - claim.enteredKw);
-        claim.enteredKw = kw;
+        long enteredKw = Math.max(kw, claim.getRetainedKw());
+        capacity.add(claim.window, 0, 0, enteredKw - claim.enteredKw);
+        claim.enteredKw = enteredKw;
     }
 
-    private void addIntent(Claim claim, int sign) {
-        capacity.add(claim.window, 0, sign * claim.intendedKw, 0);
+    private void addTakenKw(Claim claim, long kw) {
+        capacity.add(claim.window, 0, kw, 0);
     }
 
     private void addLockRequests(int sign) {

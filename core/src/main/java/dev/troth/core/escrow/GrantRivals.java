@@ -26,13 +26,13 @@ final class GrantRivals {
         this.resource = resource;
     }
 
-    /** A claim that {@code expectsRecall} still expects what other rounds hold without an intent. */
-    List<String> listTakerIds(RoundPledges round, boolean expectsRecall) {
+    /** A claim that {@code isWaiting} still expects what other rounds hold without an intent. */
+    List<String> listTakerIds(RoundPledges round, boolean isWaiting) {
         Holdings holdings = resource.getHoldings();
         Window span = holdings.getCapacity().getConflictSpan(round.getWindow());
         return holdings.listHolderIds(
                 span,
-                (expectsRecall ? getIntending() : getHolding())
+                (isWaiting ? getIntending() : getHolding())
                         .streamOverlapping(span)
                         .flatMap(entry -> entry.rounds.stream())
                         .filter(rival -> !rival.equals(round)));
@@ -42,7 +42,7 @@ final class GrantRivals {
         if (intending == null) {
             intending = indexRounds(
                     resource.getLockQueue().precommitted.stream(),
-                    grant -> grant.getRequest().getIntendedKw() > 0);
+                    grant -> grant.getRequest().getIntendedKw() > 0 || grant.getDeclinedKw() > 0);
         }
         return intending;
     }
@@ -52,7 +52,7 @@ final class GrantRivals {
             LockQueue queue = resource.getLockQueue();
             holding = indexRounds(
                     Stream.concat(queue.precommitted.stream(), queue.recallable.stream()),
-                    grant -> grant.getGrantedKw() > 0);
+                    grant -> grant.getHeldKw() > 0);
         }
         return holding;
     }

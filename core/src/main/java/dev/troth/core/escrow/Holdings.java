@@ -62,7 +62,7 @@ final class Holdings {
             result.add(claimed.getWindow(), 0, claimed.precommittedKw, claimed.lockedKw);
         }
         for (Grant grant : grants.listByPriority()) {
-            result.add(grant.getWindow(), 0, 0, withDeclined ? grant.getGrantedKw() : grant.getUndeclinedKw());
+            result.add(grant.getWindow(), 0, 0, withDeclined ? grant.getHeldKw() : grant.getUndeclinedKw());
         }
         return result;
     }
@@ -115,9 +115,9 @@ final class Holdings {
 
     /** Applies {@code change} to {@code grant}, and accounts for it. */
     void updateGrant(Grant grant, Consumer<Grant> change) {
-        long previousKw = grant.getGrantedKw();
+        long previousKw = grant.getHeldKw();
         grants.updateGrant(grant, change);
-        capacity.add(grant.getWindow(), 0, 0, grant.getGrantedKw() - previousKw);
+        capacity.add(grant.getWindow(), 0, 0, grant.getHeldKw() - previousKw);
         if (grant.hasEnded()) {
             pruning.endLivePledge(grant.getWindow());
             releaseCacheIfIdle();

@@ -75,8 +75,8 @@ final class ResourceSnapshot implements ResourceView {
                 .map(ResourceSnapshot::copyClaims)
                 .toList();
         for (Grant grant : holdings.getGrants().listByPriority()) {
-            if (grant.getGrantedKw() > 0) {
-                grantedKwByWindow.merge(grant.getWindow(), grant.getGrantedKw(), Long::sum);
+            if (grant.getHeldKw() > 0) {
+                grantedKwByWindow.merge(grant.getWindow(), grant.getHeldKw(), Long::sum);
             }
         }
         entryCount = holdings.getWindowCount()
@@ -241,8 +241,7 @@ final class ResourceSnapshot implements ResourceView {
                                 describeClaim(claim, holdings.getGrants().find(claim.round)).stream())
                         .limit(MAX_ENTRY_COUNT));
         Stream<EscrowHolder> withoutPledges = holdings.getGrants().listByPriority().stream()
-                .filter(grant ->
-                        grant.getGrantedKw() > 0 && holdings.getClaims().find(grant.round) == null)
+                .filter(grant -> grant.getHeldKw() > 0 && holdings.getClaims().find(grant.round) == null)
                 .map(ResourceSnapshot::describeGrant);
         Stream<EscrowHolder> committed = holdings.getReservations()
                 .streamEndingAfter(nowMillis)
@@ -268,7 +267,7 @@ final class ResourceSnapshot implements ResourceView {
     private static EscrowHolder describeGrant(Grant grant) {
         return EscrowHolder.newBuilder()
                 .setRoundId(grant.round.getId())
-                .setKw(grant.getGrantedKw())
+                .setKw(grant.getHeldKw())
                 .setWindow(grant.getWindow())
                 .setEscrow(Escrow.ESCROW_SHARED)
                 .setLocked(true)

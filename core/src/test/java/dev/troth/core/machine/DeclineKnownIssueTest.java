@@ -7,16 +7,13 @@ import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.Requests.requirePledge;
-import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.proto.Condition;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,22 +29,6 @@ class DeclineKnownIssueTest extends Scenario {
     void createResources() {
         putResources(100, "east:plant", "west:plant");
         openRound(ROUND_ID, createRoundTerms(60));
-    }
-
-    @Test
-    void abortsIfAnUnrequestedPledgeIsDeclinedBeforeTheRoundParks() {
-        Condition.Builder falseCondition = Condition.newBuilder().setTotalAtLeastKw(1_000);
-        submitAccepted(ROUND_ID, "plain", createShared("east:plant", 50));
-        submitAccepted(ROUND_ID, "conditional", createShared("east:plant", 30).setCondition(falseCondition));
-        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 10));
-        putResources(50, "east:plant");
-        federation.pause("west", DEADLINE + 6_000);
-        federation.runUntil(DEADLINE + 1_000);
-
-        sendResponse("east", "conditional", EFFECT_RESPONSE_DECLINED);
-        federation.runFor(20_000);
-
-        assertThat(getRound(ROUND_ID).getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
     }
 
     @Test

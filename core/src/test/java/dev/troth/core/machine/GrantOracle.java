@@ -28,12 +28,19 @@ final class GrantOracle {
         long grantedKw;
         long declinedKw;
         long shareKw;
-        boolean timedOut;
+        long availableKw;
+        boolean isWaiting;
+        boolean isRecalled;
+        boolean isRecallOverdue;
 
         // Of the outcome.
         long consumedKw;
         long committedKw;
         long committedDeclinedKw;
+
+        long getHeldKw() {
+            return Math.max(grantedKw, declinedKw);
+        }
     }
 
     private final EscrowOracle resource;
@@ -50,9 +57,10 @@ final class GrantOracle {
     boolean isJustified(EscrowEvent event) {
         GrantModel grant = liveByRound.getOrDefault(event.getRoundId(), new GrantModel());
         if (event.hasGrantRequested()) {
-            long freedKw =
-                    grant.grantedKw - event.getGrantRequested().getRequest().getKeepKw();
-            return freedKw >= 0 && event.getGrantRequested().getConsumedKw() == Math.min(freedKw, grant.declinedKw);
+            long keepKw = event.getGrantRequested().getRequest().getKeepKw();
+            long unusableKw = grant.getHeldKw() - Math.max(keepKw, getTotalKw(grant));
+            return keepKw <= grant.grantedKw
+                    && event.getGrantRequested().getConsumedKw() == Math.clamp(unusableKw, 0, grant.declinedKw);
         }
         if (grant.request == null || event.hasGrantEnded()) {
             return grant.request != null;
@@ -64,7 +72,7 @@ final class GrantOracle {
                         && grantedKw <= getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw));
     }
 
-    void applyEvent(EscrowEvent event) {
+    void applyEvent(EscrowEvent event, long timeMillis) {
         GrantModel grant = liveByRound.computeIfAbsent(event.getRoundId(), _ -> new GrantModel());
         if (event.hasGrantRequested()) {
             GrantRequested requested = event.getGrantRequested();
@@ -75,12 +83,15 @@ final class GrantOracle {
             grant.requestedKw = grant.request.getRequestedKw();
             grant.grantedKw = grant.request.getKeepKw();
             grant.declinedKw -= requested.getConsumedKw();
+            grant.isWaiting = false;
+            grant.isRecalled = false;
+            grant.isRecallOverdue = false;
         } else if (event.hasGrantReported()) {
+            applyTimeouts(timeMillis);
             grant.report = event.getGrantReported().toBuilder().clearTakenBy().build();
             grant.grantedKw = grant.report.getGrantedKw();
-            if (!grant.report.getWaiting() && grant.request.getRequestedKw() > 0) {
-                grant.timedOut = grant.grantedKw < grant.request.getRequestedKw();
-            }
+            grant.isWaiting = grant.report.getWaiting();
+            grant.isRecalled = grant.report.getKeepKw() < grant.grantedKw;
         } else {
             grant.consumedKw = event.getGrantEnded().getConsumedKw();
             endedByRound.put(grant.roundId, liveByRound.remove(grant.roundId));
@@ -90,13 +101,7 @@ final class GrantOracle {
     void addDecline(String roundId, long kw) {
         GrantModel grant = liveByRound.get(roundId);
         if (grant != null) {
-            long declinedKw = grant.declinedKw + kw;
-            boolean isContested = grant.grantedKw < grant.request.getRequestedKw()
-                    && fitsAnyPledge(grant, grant.grantedKw - grant.declinedKw);
-            boolean wasGranted = grant.grantedKw >= declinedKw && !isContested;
-            grant.declinedKw = wasGranted
-                    ? declinedKw
-                    : Math.clamp(grant.grantedKw - getTotalKw(grant), grant.declinedKw, declinedKw);
+            grant.declinedKw = Math.min(grant.declinedKw + kw, grant.getHeldKw());
         }
     }
 
@@ -105,7 +110,9 @@ final class GrantOracle {
         GrantModel grant = endedByRound.getOrDefault(pledge.roundId, new GrantModel());
         grant.committedKw += kw;
         grant.committedDeclinedKw += pledge.declined ? kw : 0;
-        return !liveByRound.containsKey(pledge.roundId) && grant.committedKw + grant.consumedKw <= grant.grantedKw;
+        return !liveByRound.containsKey(pledge.roundId)
+                && grant.committedKw <= grant.grantedKw
+                && grant.committedKw + grant.consumedKw <= grant.getHeldKw();
     }
 
     boolean hasDecline(String roundId) {
@@ -113,7 +120,7 @@ final class GrantOracle {
     }
 
     List<Load> listLoads() {
-        return listLoads(null, grant -> grant.grantedKw);
+        return listLoads(null, GrantModel::getHeldKw);
     }
 
     /** Omits the part of each grant that only declined pledges can use. */
@@ -129,7 +136,7 @@ final class GrantOracle {
             assertThat(grant.consumedKw)
                     .as("consumed_kw of %s in %s", resourceId, grant.roundId)
                     .isEqualTo(Math.clamp(
-                            grant.declinedKw - grant.committedDeclinedKw, 0, grant.grantedKw - grant.committedKw));
+                            grant.declinedKw - grant.committedDeclinedKw, 0, grant.getHeldKw() - grant.committedKw));
         }
         endedByRound.clear();
         List<GrantModel> byPriority = liveByRound.values().stream()
@@ -139,11 +146,13 @@ final class GrantOracle {
         byPriority.forEach(grant -> grant.shareKw = grant.request.getIntendedKw());
         boolean isOverdrawn = false;
         for (GrantModel grant : byPriority) {
-            grant.requestedKw = timeMillis < grant.untilMillis ? grant.requestedKw : grant.grantedKw;
-            grant.shareKw = Math.clamp(
-                    getFreeKw(grant, PledgeModel::getDemandedKw, other -> other.shareKw),
-                    0,
-                    Math.min(grant.requestedKw, getExpectedKw(grant)));
+            grant.requestedKw =
+                    timeMillis < grant.untilMillis && !grant.isRecallOverdue ? grant.requestedKw : grant.grantedKw;
+            grant.availableKw = getFreeKw(
+                    grant,
+                    PledgeModel::getDemandedKw,
+                    other -> other.isRecallOverdue ? other.grantedKw : other.shareKw);
+            grant.shareKw = Math.clamp(grant.availableKw, 0, Math.min(grant.requestedKw, getExpectedKw(grant)));
             isOverdrawn |= getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw) < grant.grantedKw;
         }
         for (GrantModel grant : byPriority) {
@@ -158,19 +167,27 @@ final class GrantOracle {
         }
     }
 
+    private void applyTimeouts(long timeMillis) {
+        for (GrantModel grant : liveByRound.values()) {
+            if (grant.isWaiting && timeMillis >= grant.untilMillis) {
+                grant.isWaiting = false;
+                liveByRound.values().forEach(other -> other.isRecallOverdue |= other.isRecalled);
+            }
+        }
+    }
+
     private GrantReport.Builder createReport(GrantModel grant) {
         boolean isWaiting = grant.grantedKw < grant.requestedKw;
-        boolean isReleased = grant.request.getRequestedKw() == 0 && !grant.timedOut;
         long ungrantedKw = getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw);
-        long immediateKw =
-                getFreeKw(grant, PledgeModel::getDemandedKw, other -> Math.max(other.grantedKw, other.shareKw));
         return GrantReport.newBuilder()
                 .setSequence(grant.request.getSequence())
                 .setEarly(grant.request.getEarly())
                 .setWaiting(isWaiting)
                 .setGrantedKw(normalizeKw(grant, Math.min(grant.shareKw, ungrantedKw)))
                 .setKeepKw(Math.min(grant.shareKw, grant.grantedKw))
-                .setExpectedKw(isWaiting || isReleased ? getExpectedKw(grant) : normalizeKw(grant, immediateKw))
+                .setExpectedKw(Math.min(
+                        getExpectedKw(grant), isWaiting ? Long.MAX_VALUE : normalizeKw(grant, grant.availableKw)))
+                .setRecallOverdue(grant.isRecallOverdue)
                 .setAttainableKw(normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, _ -> 0)));
     }
 
@@ -193,7 +210,7 @@ final class GrantOracle {
     private long getFreeKw(
             GrantModel grant, ToLongFunction<PledgeModel> kwByPledge, ToLongFunction<GrantModel> kwByOtherGrant) {
         List<Load> loads = new ArrayList<>(resource.listLoads(kwByPledge));
-        loads.addAll(listLoads(grant, kwByOtherGrant));
+        loads.addAll(listLoads(grant, other -> Math.max(other.declinedKw, kwByOtherGrant.applyAsLong(other))));
         return resource.getFreeKw(grant.terms.getWindow(), loads);
     }
 

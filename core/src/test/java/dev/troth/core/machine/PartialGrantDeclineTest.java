@@ -13,6 +13,8 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.AbortReason;
+import dev.troth.proto.Condition;
 import dev.troth.proto.RoundEvent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +57,37 @@ class PartialGrantDeclineTest extends Scenario {
         federation.runUntil(DEADLINE + 6_000);
 
         assertThat(getPledge("east:first").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void leavesTheGrantToASiblingIfTheDeclinedPledgeWasNotRequested() {
+        declineBesideAFalseCondition(50, "east:conditional");
+        federation.runFor(20_000);
+
+        assertThat(hasRoundEvent(ROUND_ID, RoundEvent::hasParked)).isTrue();
+        assertThat(getPledge("east:plain").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void givesNoRivalTheDeclinedGrantThatASiblingCouldUse() {
+        openRound("north:later", createRoundTerms(1).setDeadlineMillis(DEADLINE + 5_000));
+        submitAccepted("north:later", "excess", createShared("east:plant", 51));
+        submitAccepted("north:later", "fitting", createShared("east:plant", 49));
+        declineBesideAFalseCondition(100, "east:plain");
+        federation.runFor(20_000);
+
+        assertThat(getRound("north:later").getCommittedKw()).isEqualTo(49);
+    }
+
+    @Test
+    void withholdsDeclinedKwFromARivalWhileTheRoundIsParked() {
+        openRound("north:later", createRoundTerms(1).setDeadlineMillis(DEADLINE + 5_000));
+        submitAccepted("north:later", "excess", createShared("east:plant", 21));
+        declineBesideAFalseCondition(50, "east:conditional");
+        federation.runUntil(DEADLINE + 5_500);
+
+        assertThat(getRound("north:later").getAbortReason()).isEqualTo(AbortReason.ABORT_REASON_TARGET_NOT_MET);
+        assertThat(getResource("east:plant").getEscrow(0).getLockedKw()).isEqualTo(30);
     }
 
     @Test
@@ -124,6 +157,19 @@ class PartialGrantDeclineTest extends Scenario {
         federation.pause("west", DEADLINE + 6_000);
         federation.runUntil(DEADLINE + 1_000);
         declinePledge("east:large");
+    }
+
+    /** The grant is 50 kW, and the round waits for west. */
+    private void declineBesideAFalseCondition(long capacityKw, String pledgeId) {
+        Condition.Builder falseCondition = Condition.newBuilder().setTotalAtLeastKw(1_000);
+        openRound(ROUND_ID, createRoundTerms(60));
+        submitAccepted(ROUND_ID, "plain", createShared("east:plant", 50));
+        submitAccepted(ROUND_ID, "conditional", createShared("east:plant", 30).setCondition(falseCondition));
+        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 10));
+        putResources(capacityKw, "east:plant");
+        federation.pause("west", DEADLINE + 6_000);
+        federation.runUntil(DEADLINE + 1_000);
+        declinePledge(pledgeId);
     }
 
     private void declinePledge(String pledgeId) {

@@ -70,24 +70,6 @@ class ProtocolLimitKnownIssueTest extends Scenario {
     }
 
     @Test
-    void expiresBehindALaterRoundAfterOneRecallHasTimedOut() {
-        putResources(10, "west:plant");
-        openRound(ROUND, createRoundTerms(10).setDecideByMillis(DEADLINE + 60_000));
-        openRound("north:later", createRoundTerms(20).setGraceMillis(120_000));
-        submitAccepted(ROUND, "p", createShared("east:plant", 10));
-        submitAccepted("north:later", "later", createShared("east:plant", 10));
-        submitAccepted("north:later", "later", createFirm("west:plant", 10));
-
-        federation.pause("west", DEADLINE + 600_000);
-        federation.pause("home", DEADLINE + 1_000);
-        federation.runUntil(DEADLINE + 500);
-        federation.pause("north", DEADLINE + 6_000);
-        federation.runUntil(DEADLINE + 61_000);
-
-        assertThat(getRound(ROUND).getAbortReason()).isEqualTo(AbortReason.ABORT_REASON_EXPIRED);
-    }
-
-    @Test
     void holdsCapacityForAHomeThatNeverReturns() {
         openRound(ROUND, createRoundTerms(10).setWindow(createWindowAtOffsets(10_000, 30_000)));
         submitAccepted(ROUND, "p", createFirm("east:plant", 10));
