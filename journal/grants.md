@@ -10,9 +10,8 @@ In version 4 the resource grants an amount to a round, and the home chooses the 
 
 Choosing contains subset sum, so the search has a node limit. It keeps a pledge before it drops it, which makes the first valid leaf maximal.
 
-Each node costs one solve. A round of 20,000 pledges therefore gets 53 nodes, and cannot reach a leaf if 100 pledges are contested. As first designed,
-every such round would have reported a limited search. But the fallback, which keeps pledges by price while they fit, *is* the first leaf. It now runs
-first, and is exact if no kept pledge loses its condition and the target holds. 10,000 contested resources then cost two solves.
+The fallback, which keeps pledges by price while they fit, *is* the first leaf. It runs first, and is exact if no kept pledge loses its condition and the target holds.
+10,000 contested resources then cost two solves. [packing-search.md](packing-search.md) has the search that follows.
 
 `SelectorTest` compares 5,000 instances with enumeration. Its first version expected the lexicographically greatest set by price over all pledges, and
 failed at seed 239. The order covers only contested pledges, so a cheap uncontested pledge does not pull in the sibling that it requires.

@@ -143,7 +143,7 @@ final class ConditionGraph {
     }
 
     int getPledgeCount() {
-        return pledges.size();
+        return pledgedKw.length;
     }
 
     PledgeTerms getTerms(int index) {
@@ -158,9 +158,9 @@ final class ConditionGraph {
         return pledgedKw[index];
     }
 
-    /** Requires a cap. Returns 0 for an indivisible pledge. */
+    /** Requires a cap. Returns the pledged kW for an indivisible pledge. */
     long getMinKw(int index) {
-        return minKw[index];
+        return minKw[index] == 0 ? pledgedKw[index] : minKw[index];
     }
 
     /** Requires a cap. */
@@ -173,15 +173,15 @@ final class ConditionGraph {
     }
 
     int getZoneCounter(int index) {
-        return zoneCounters[index];
+        return hasConditions() ? zoneCounters[index] : NO_COUNTER;
     }
 
     int getResourceCounter(int index) {
-        return resourceCounters[index];
+        return hasConditions() ? resourceCounters[index] : NO_COUNTER;
     }
 
     int getPledgeCounter(int index) {
-        return pledgeCounters[index];
+        return hasConditions() ? pledgeCounters[index] : NO_COUNTER;
     }
 
     int getCounterCount() {

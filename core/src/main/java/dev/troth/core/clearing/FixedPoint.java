@@ -14,6 +14,18 @@ import java.util.function.IntToLongFunction;
  * which every member's condition is true. Each leaf, gate and pledge changes at most once, so the work is linear.
  */
 final class FixedPoint {
+    // The bits of a mask of the counters that a pledge feeds.
+    private static final int TOTAL_BIT = 1;
+    private static final int ZONE_BIT = 2;
+    private static final int PLEDGE_BIT = 4;
+    static final int RESOURCE_BIT = 8;
+    static final int ALL_COUNTERS = TOTAL_BIT | ZONE_BIT | PLEDGE_BIT | RESOURCE_BIT;
+
+    interface ReductionListener {
+        /** Returns the mask of the counters that the reduction of a member lowers. The listener maintains the others. */
+        int onReduction(int index);
+    }
+
     private final ConditionGraph graph;
     private final Leaves leaves;
     /** By pledge; 0 for a pledge that is not a member. */
@@ -29,6 +41,7 @@ final class FixedPoint {
     /** The counters that may have fallen below the threshold of a leaf that is still true. */
     private final ArrayDeque<Integer> worklist = new ArrayDeque<>();
 
+    private ReductionListener listener = _ -> ALL_COUNTERS;
     private long stepCount;
 
     /** Starts from all {@code candidates}, at the kW that {@code amounts} gives, and evaluates no condition yet. */
@@ -44,6 +57,17 @@ final class FixedPoint {
         for (int counter = 0; counter < graph.getCounterCount(); counter++) {
             enqueueIfViolated(counter);
         }
+    }
+
+    /** Returns the mask of the sums of kW that both pledges feed, or that neither does. */
+    static int findCommonCounters(ConditionGraph graph, int first, int second) {
+        return (graph.addsToTotal(first) == graph.addsToTotal(second) ? TOTAL_BIT : 0)
+                | (graph.getZoneCounter(first) == graph.getZoneCounter(second) ? ZONE_BIT : 0)
+                | (graph.getResourceCounter(first) == graph.getResourceCounter(second) ? RESOURCE_BIT : 0);
+    }
+
+    void setListener(ReductionListener listener) {
+        this.listener = listener;
     }
 
     /** Removes pledges with false conditions until none is left. */
@@ -71,7 +95,8 @@ final class FixedPoint {
     void reduceKw(int index, long kw) {
         if (calledKw.get(index) > 0) {
             stepCount++;
-            addKw(index, -kw);
+            calledKw.add(index, -kw);
+            addToCounters(index, -kw, listener.onReduction(index));
         }
     }
 
@@ -94,16 +119,35 @@ final class FixedPoint {
         worklist.clear();
     }
 
+    /** As {@link #setSavepoint}, but nested. */
+    void pushSavepoint() {
+        arrays.forEach(UndoableArray::pushSavepoint);
+    }
+
+    void popSavepoint() {
+        arrays.forEach(UndoableArray::popSavepoint);
+        worklist.clear();
+    }
+
     /** Adds {@code deltaKw} to a pledge's called amount and to every counter that the pledge feeds. */
     void addKw(int index, long deltaKw) {
         calledKw.add(index, deltaKw);
-        if (graph.addsToTotal(index)) {
+        addToCounters(index, deltaKw, ALL_COUNTERS);
+    }
+
+    /** Adds {@code deltaKw} to those counters of a pledge that {@code mask} selects. */
+    void addToCounters(int index, long deltaKw, int mask) {
+        if ((mask & TOTAL_BIT) != 0 && graph.addsToTotal(index)) {
             addToCounter(TOTAL, deltaKw);
+        }
+        if ((mask & ZONE_BIT) != 0) {
             addToCounter(graph.getZoneCounter(index), deltaKw);
         }
-        addToCounter(graph.getPledgeCounter(index), deltaKw);
+        if ((mask & PLEDGE_BIT) != 0) {
+            addToCounter(graph.getPledgeCounter(index), deltaKw);
+        }
         int resourceCounter = graph.getResourceCounter(index);
-        if (resourceCounter != NO_COUNTER) {
+        if ((mask & RESOURCE_BIT) != 0 && resourceCounter != NO_COUNTER) {
             int wasParticipant = Long.signum(counterValues.get(resourceCounter));
             addToCounter(resourceCounter, deltaKw);
             addToCounter(PARTICIPANTS, Long.signum(counterValues.get(resourceCounter)) - wasParticipant);

@@ -4,8 +4,11 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.RoundTerms;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,8 @@ final class MeritOrder {
     private static final long STEP_LIMIT_PER_NODE = 16;
     /** Charged for setting up a pass. */
     private static final long STEPS_PER_NODE_AND_PASS = 4;
+
+    private static final long MARGIN_PLEDGE_COUNT = 8;
 
     private final ConditionGraph graph;
     private final RoundTerms terms;
@@ -66,9 +71,55 @@ final class MeritOrder {
             if (fitting == null) {
                 fitting = SubsetSums.findFitting(graph, terms, finalSet, confirmed, order);
             }
+            if (fitting == null && blockRules.has(Feature.CAP_PACKING_SEARCH)) {
+                BitSet reduced = reduceToMargin(graph, terms, finalSet, confirmed, order, stepLimit);
+                fitting = findPacking(graph, terms, reduced, confirmed, order);
+                if (fitting == null && !reduced.equals(finalSet)) {
+                    fitting = findPacking(graph, terms, finalSet, confirmed, order);
+                }
+            }
             return Objects.requireNonNullElse(fitting, best);
         }
         return best;
+    }
+
+    /** Runs pass 0 toward a total a few pledges above the cap. A search of the result has few conditions to repair. */
+    private static BitSet reduceToMargin(
+            ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed, int[] order, long stepLimit) {
+        long meanKw = Arrays.stream(order).mapToLong(graph::getPledgedKw).sum() / order.length;
+        long marginKw = MARGIN_PLEDGE_COUNT * meanKw;
+        RoundTerms raised = terms.toBuilder()
+                .setTargetKw(terms.getCapKw() + marginKw)
+                .setCapKw(terms.getCapKw() + 2 * marginKw)
+                .build();
+        var pass = new MeritOrder(graph, raised, finalSet, confirmed);
+        return pass.tryRemovingThresholdsAboveCap()
+                ? pass.trim(order, 0, stepLimit).getMembers()
+                : pass.called.getMembers();
+    }
+
+    /** Searches the confirmed pledges as one group whose limit is the cap. A pass then lowers the divisible ones. */
+    private static @Nullable Selection findPacking(
+            ConditionGraph graph, RoundTerms terms, BitSet finalSet, BitSet confirmed, int[] order) {
+        List<Integer> cheapestFirst = Arrays.stream(order)
+                .filter(finalSet::get)
+                .filter(confirmed::get)
+                .boxed()
+                .toList()
+                .reversed();
+        var state = new PackingState(
+                graph,
+                terms.getTargetKw(),
+                PledgeSets.filter(finalSet, index -> confirmed.get(index) || !graph.addsToTotal(index)),
+                confirmed,
+                List.of(new PackingSearch.Group(cheapestFirst, terms.getCapKw())),
+                graph::getMinKw);
+        Function<BitSet, Selection> pass = members ->
+                new MeritOrder(graph, terms, members, confirmed).trim(order, 0, STEP_LIMIT_PER_NODE * graph.getSize());
+        BitSet members = new PackingSearch(graph, state, set -> pass.apply(set).getTotalKw() <= terms.getCapKw())
+                .search(cheapestFirst.stream().mapToInt(Integer::intValue).toArray())
+                .members();
+        return members == null ? null : pass.apply(members);
     }
 
     /** A depth-first search of the subsets that meet the target, which releases the more expensive pledges first. */
@@ -111,7 +162,7 @@ final class MeritOrder {
                         return fitting;
                     }
                     members.set(index);
-                    neededKw += graph.getMinKw(index) == 0 ? graph.getPledgedKw(index) : graph.getMinKw(index);
+                    neededKw += graph.getMinKw(index);
                 }
             }
             return null;
@@ -140,7 +191,7 @@ final class MeritOrder {
             if (kw == 0) {
                 continue;
             }
-            long divisibleKw = graph.getMinKw(index) == 0 ? 0 : kw - graph.getMinKw(index);
+            long divisibleKw = kw - graph.getMinKw(index);
             long reductionKw = excessKw > divisibleKw && canReduce(index, kw)
                     ? kw
                     : findLargestReduction(index, Math.min(excessKw, divisibleKw), stepLimit);

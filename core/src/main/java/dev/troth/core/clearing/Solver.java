@@ -43,6 +43,18 @@ public final class Solver {
         return fixedPoint.getMembers();
     }
 
+    /**
+     * Searches for a maximal subset of {@code candidates} whose conditions hold, in which each of {@code groups} fits at
+     * its pledged kW, and whose {@code carrying} members meet {@code targetKw} without the others.
+     *
+     * @param preferredOrder the pledges of {@code groups}
+     */
+    public PackingSearch.Result findPacking(
+            BitSet candidates, BitSet carrying, long targetKw, List<PackingSearch.Group> groups, int[] preferredOrder) {
+        var state = new PackingState(graph, targetKw, candidates, carrying, groups, graph::getPledgedKw);
+        return new PackingSearch(graph, state, _ -> true).search(preferredOrder);
+    }
+
     /** Returns the pledged kW of the {@code members} whose product is the round's. */
     public long getTotalKw(BitSet members) {
         long totalKw = 0;

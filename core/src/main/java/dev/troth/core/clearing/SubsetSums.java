@@ -1,5 +1,7 @@
 package dev.troth.core.clearing;
 
+import static dev.troth.core.clearing.LargestSum.computeGcd;
+
 import dev.troth.proto.RoundTerms;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -9,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last stage of the cap rule: dynamic programming over the totals that the cheapest confirmed pledges can reach. The
+ * A stage of the cap rule: dynamic programming over the totals that the cheapest confirmed pledges can reach. The
  * table ignores conditions, so a pledge whose condition is false in its result is excluded, and the table is built again.
  * Like {@link MeritOrder}, it is part of the rules.
  */
@@ -33,8 +35,8 @@ final class SubsetSums {
         long divisor = 0;
         for (int index : candidates) {
             divisor = computeGcd(graph.getPledgedKw(index), divisor);
-            if (getMinKw(index) < graph.getPledgedKw(index)) {
-                divisor = computeGcd(terms.getTargetKw(), computeGcd(getMinKw(index), divisor));
+            if (graph.getMinKw(index) < graph.getPledgedKw(index)) {
+                divisor = computeGcd(terms.getTargetKw(), computeGcd(graph.getMinKw(index), divisor));
             }
         }
         unitKw = Math.max(1, divisor);
@@ -91,7 +93,7 @@ final class SubsetSums {
         while (!rows.isEmpty()) {
             int index = candidates[candidates.length - rows.size()];
             BigInteger cheaper = rows.removeLast();
-            int units = cheaper.testBit(totalUnits) ? 0 : (int) (getMinKw(index) / unitKw);
+            int units = cheaper.testBit(totalUnits) ? 0 : (int) (graph.getMinKw(index) / unitKw);
             while (!cheaper.testBit(totalUnits - units)) {
                 units++;
             }
@@ -103,7 +105,7 @@ final class SubsetSums {
 
     /** Returns the totals of {@code row}, and each of them plus each amount that the pledge may be called with. */
     private BigInteger addPledge(BigInteger row, int index, int capUnits) {
-        long minUnits = getMinKw(index) / unitKw;
+        long minUnits = graph.getMinKw(index) / unitKw;
         long amountCount = Math.min(capUnits, graph.getPledgedKw(index) / unitKw) - minUnits + 1;
         BigInteger totals = amountCount > 0 ? row.shiftLeft((int) minUnits) : row;
         remainingWork -= 1 + totals.bitLength() / Long.SIZE;
@@ -112,13 +114,5 @@ final class SubsetSums {
             remainingWork -= 1 + totals.bitLength() / Long.SIZE;
         }
         return row.or(totals);
-    }
-
-    private long getMinKw(int index) {
-        return graph.getMinKw(index) == 0 ? graph.getPledgedKw(index) : graph.getMinKw(index);
-    }
-
-    private static long computeGcd(long first, long second) {
-        return second == 0 ? first : computeGcd(second, first % second);
     }
 }

@@ -9,6 +9,10 @@ final class UndoableArray {
     private long[] undoValues = new long[16];
     private int undoCount;
     private boolean hasSavepoint;
+    /** The value of {@link #undoCount} at each nested savepoint. */
+    private int[] nestedUndoCounts = {};
+
+    private int nestingDepth;
 
     UndoableArray(int length) {
         values = new long[length];
@@ -37,8 +41,26 @@ final class UndoableArray {
         undoCount = 0;
     }
 
+    /** Adds a savepoint inside the current ones. */
+    void pushSavepoint() {
+        if (nestingDepth == nestedUndoCounts.length) {
+            nestedUndoCounts = Arrays.copyOf(nestedUndoCounts, 2 * nestingDepth + 16);
+        }
+        hasSavepoint = true;
+        nestedUndoCounts[nestingDepth++] = undoCount;
+    }
+
+    /** Restores and removes the latest savepoint of {@link #pushSavepoint}. */
+    void popSavepoint() {
+        rollBackTo(nestedUndoCounts[--nestingDepth]);
+    }
+
     void rollBack() {
-        while (undoCount > 0) {
+        rollBackTo(0);
+    }
+
+    private void rollBackTo(int retainedCount) {
+        while (undoCount > retainedCount) {
             undoCount--;
             values[undoIndexes[undoCount]] = undoValues[undoCount];
         }

@@ -1,8 +1,14 @@
 package dev.troth.core.closing;
 
+import dev.troth.core.clearing.PackingSearch;
 import dev.troth.core.clearing.Solver;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -20,7 +26,7 @@ public final class Selector {
      * @param members a set whose conditions hold and whose claims fit, even if it misses the target. If it meets the
      *     target and the search was not limited, no superset has those properties
      * @param meetsTarget whether the carrying members meet the target without the other members
-     * @param isSearchLimited whether the search ended at its node limit, so that a valid or larger set may exist
+     * @param isSearchLimited whether the search ended at its step limit, so that a valid or larger set may exist
      * @param stepCount the work done, in visits of a pledge or a condition node
      */
     public record Result(BitSet members, boolean meetsTarget, boolean isSearchLimited, long stepCount) {}
@@ -59,7 +65,46 @@ public final class Selector {
         if (contested.length == 0) {
             return new Result(members, meetsTarget(members, carrying), false, solver.getSize());
         }
-        return new ContestedSearch(this, solver, contested, limitKwByClaim, carrying).search(members);
+        // The search's first leaf costs one solve, so a round of any size gets an exact result if that leaf is valid.
+        BitSet kept = keepWhileFitting(members, contested, limitKwByClaim);
+        BitSet firstLeaf = solver.solve(kept);
+        boolean meetsTarget = meetsTarget(firstLeaf, carrying);
+        if (meetsTarget && Arrays.stream(contested).allMatch(index -> kept.get(index) == firstLeaf.get(index))) {
+            return new Result(firstLeaf, true, false, 2 * solver.getSize());
+        }
+        PackingSearch.Result found =
+                solver.findPacking(members, carrying, targetKw, groupByClaim(contested, limitKwByClaim), contested);
+        long stepCount = 4 * solver.getSize() + found.stepCount();
+        return found.members() == null
+                ? new Result(firstLeaf, meetsTarget, found.isLimited(), stepCount)
+                : new Result(found.members(), true, false, stepCount);
+    }
+
+    private BitSet keepWhileFitting(BitSet members, int[] contested, IntToLongFunction limitKwByClaim) {
+        var kept = (BitSet) members.clone();
+        long[] keptKw = new long[claimCount];
+        for (int index : contested) {
+            int claimIndex = getClaimIndex(index);
+            if (keptKw[claimIndex] + solver.getPledgedKw(index) <= limitKwByClaim.applyAsLong(claimIndex)) {
+                keptKw[claimIndex] += solver.getPledgedKw(index);
+            } else {
+                kept.clear(index);
+            }
+        }
+        return kept;
+    }
+
+    private List<PackingSearch.Group> groupByClaim(int[] contested, IntToLongFunction limitKwByClaim) {
+        SortedMap<Integer, PackingSearch.Group> groups = new TreeMap<>();
+        for (int index : contested) {
+            groups.computeIfAbsent(
+                            getClaimIndex(index),
+                            claimIndex ->
+                                    new PackingSearch.Group(new ArrayList<>(), limitKwByClaim.applyAsLong(claimIndex)))
+                    .pledgeIndexes()
+                    .add(index);
+        }
+        return List.copyOf(groups.values());
     }
 
     /** Solves the pledges of {@code active} that alone fit their claim's limit. Every selection is a subset of the result. */
@@ -86,22 +131,14 @@ public final class Selector {
         return totalsKw;
     }
 
-    int getClaimIndex(int pledgeIndex) {
+    private int getClaimIndex(int pledgeIndex) {
         return claimIndexByPledge.applyAsInt(pledgeIndex);
     }
 
-    long getTargetKw() {
-        return targetKw;
-    }
-
-    boolean meetsTarget(BitSet solved, BitSet carrying) {
-        return solver.getTotalKw(solveCarrying(solved, carrying)) >= targetKw;
-    }
-
-    BitSet solveCarrying(BitSet solved, BitSet carrying) {
+    private boolean meetsTarget(BitSet solved, BitSet carrying) {
         var carried = (BitSet) solved.clone();
         carried.and(carrying);
-        return carried.equals(solved) ? carried : solver.solve(carried);
+        return solver.getTotalKw(carried.equals(solved) ? carried : solver.solve(carried)) >= targetKw;
     }
 
     /** Returns the members whose claim exceeds its limit, by price and index. */

@@ -84,6 +84,8 @@ public enum Feature {
 
     /** If no pass fits the cap, the cap rule searches the subsets of the pledges. */
     CAP_SUBSET_SEARCH(3),
+    /** If that search finds no fit either, the cap rule uses branch and bound over amounts and conditions. */
+    CAP_PACKING_SEARCH(4),
 
     /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */
     WHOLE_STATE_DIGEST(2),

@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CapSearchTest {
     @Test
@@ -61,12 +63,28 @@ class CapSearchTest {
         assertThat(selectTotalKw(pledges, 15_015, Rules.NEWEST)).isEqualTo(15_015);
     }
 
-    /** Expected failure: the 15 larger pledges add up to the cap of 15 GW. */
+    /** The 15 larger pledges add up to the cap. */
+    @Test
+    void findsTheOnlySubsetThatFits15Gigawatts() {
+        List<Candidate> pledges = createAlternatingPledges(30, 1_000_000);
+
+        assertThat(selectTotalKw(pledges, 15_000_015, Rules.NEWEST)).isEqualTo(15_000_015);
+        assertThat(selectTotalKw(pledges, 15_000_015, Rules.VERSION_3)).isBetween(16_000_000L, 16_000_015L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 3, 0", "100, 3, 30", "1, 40, 100", "10, 3, 100"})
+    void findsPlantedSubset(int resourceCount, int siblingCount, int conditionalPercent) {
+        assertThat(LongStream.range(0, 4))
+                .allMatch(seed -> new PlantedRound(seed, resourceCount, siblingCount, conditionalPercent)
+                        .fitsExactCap(Rules.NEWEST));
+    }
+
     @Test
     @Tag("known-issue")
-    void exceedsTheCapIfTheSearchReachesItsStepLimit() {
-        assertThat(selectTotalKw(createAlternatingPledges(30, 1_000_000), 15_000_015, Rules.NEWEST))
-                .isBetween(16_000_000L, 16_000_015L);
+    void exceedsSomeExactCapsOver1000PledgesWithRandomConditions() {
+        assertThat(LongStream.range(0, 4))
+                .anyMatch(seed -> !new PlantedRound(seed, 100, 10, 100).fitsExactCap(Rules.NEWEST));
     }
 
     /** Every second pledge has 1 kW more than {@code kw}. The prices ascend. */

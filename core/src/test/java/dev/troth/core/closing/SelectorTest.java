@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.clearing.BruteForce;
 import dev.troth.core.clearing.Candidate;
+import dev.troth.core.clearing.PlantedRound;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
@@ -16,7 +17,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SelectorTest {
     private static final class Instance {
@@ -174,23 +178,58 @@ class SelectorTest {
 
     @Test
     void fallbackRetainsPledgesThatNeedNoContestedPledge() {
-        Instance instance = createParityInstance(40, 100, 100);
+        Instance instance = createHardInstance(100, 100);
 
         Selector.Result result = instance.select();
 
         assertThat(result.isSearchLimited()).isTrue();
         assertThat(result.meetsTarget()).isTrue();
         assertThat(instance.isValid(result.members())).isTrue();
-        assertThat(result.members().get(40, 140).cardinality()).isEqualTo(100);
+        assertThat(result.members().get(60, 160).cardinality()).isEqualTo(100);
         assertThat(result.stepCount()).isLessThan(4 << 20);
     }
 
     @Test
     void reportsLimitedSearchThatMissesTarget() {
-        Selector.Result result = createParityInstance(40, 0, 41).select();
+        Selector.Result result = createHardInstance(0, 999_999_999).select();
 
         assertThat(result.meetsTarget()).isFalse();
         assertThat(result.isSearchLimited()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 3, 0", "3000, 3, 30", "1, 40, 100", "10, 10, 100", "100, 3, 100", "100, 10, 30"})
+    void findsPlantedSubset(int resourceCount, int siblingCount, int conditionalPercent) {
+        assertThat(IntStream.range(0, 5))
+                .allMatch(seed -> new PlantedRound(seed, resourceCount, siblingCount, conditionalPercent)
+                        .selectWithinLimits()
+                        .meetsTarget());
+    }
+
+    @Test
+    @Tag("known-issue")
+    void missesPlantedSubsetOf9000ContestedPledgesWithRandomConditions() {
+        Selector.Result result = new PlantedRound(0, 3_000, 3, 100).selectWithinLimits();
+
+        assertThat(result.meetsTarget()).isFalse();
+        assertThat(result.isSearchLimited()).isTrue();
+    }
+
+    /** The cheapest sibling requires its resource's limit, which is 3 modulo 4. Every sum is 0 or 1. */
+    private static Instance createHardInstance(int firmCount, long targetKw) {
+        long limitKw = 999_999_999;
+        var instance = new Instance(targetKw, limitKw);
+        instance.add(
+                0,
+                1,
+                0,
+                Condition.newBuilder()
+                        .setRequiresResource("org:r0")
+                        .setMinKw(limitKw)
+                        .build());
+        new SplittableRandom(1).longs(59, 1, 15_000_000).forEach(units -> instance.add(0, 4 * units, 1, null));
+        IntStream.range(0, firmCount).forEach(_ -> instance.add(Selector.NO_CLAIM, 1, 0, null));
+        return instance;
     }
 
     /** The cheapest sibling requires an odd amount of its resource, which pledges of 2 kW cannot add up to. */

@@ -26,6 +26,7 @@ import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,24 +145,41 @@ class GrantClosingTest extends Scenario {
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(395);
     }
 
-    /** No subset of the even amounts meets the odd target within the odd capacity, and no bound shows that. */
+    /** No subset of the 40 even amounts meets the odd target, and they come first. */
+    @Test
+    void findsTheOnlySufficientPledge() {
+        putResources(10_000, "home:plant");
+        openRound(ROUND, createRoundTerms(401));
+        for (int kw = 2; kw <= 80; kw += 2) {
+            submitAccepted(ROUND, "p" + kw, createShared("home:plant", kw));
+        }
+        submitAccepted(ROUND, "sufficient", createShared("home:plant", 401));
+        putResources(401, "home:plant");
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(401);
+    }
+
+    /** Every sum is 0 or 1 modulo 4, the target and the capacity are 3, and no bound shows that. */
     @Test
     void chargesALimitedSearchToItsBlock() {
         List<String> roundIds = List.of("home:first", "home:second");
-        putResources(10_000, "home:plant");
+        var random = new SplittableRandom(1);
+        putResources(10_000_000_000L, "home:plant");
         for (String roundId : roundIds) {
-            openRound(roundId, createRoundTerms(401));
+            openRound(roundId, createRoundTerms(999_999_999));
             federation.executeCommands(
                     "home",
                     AGENT,
-                    IntStream.range(0, 40)
+                    IntStream.range(0, 60)
                             .mapToObj(index -> createSubmit(
                                     roundId,
                                     Identifiers.getName(roundId) + index,
-                                    createShared("home:plant", 2L * index + 2)))
+                                    createShared("home:plant", index == 0 ? 1 : 4 * random.nextLong(1, 15_000_000))))
                             .toList());
         }
-        putResources(401, "home:plant");
+        putResources(999_999_999, "home:plant");
 
         federation.runUntil(DEADLINE);
 

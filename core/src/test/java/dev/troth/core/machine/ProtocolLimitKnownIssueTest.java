@@ -106,24 +106,6 @@ class ProtocolLimitKnownIssueTest extends Scenario {
         assertThat(getPledge("east:p").getDisposition()).isEqualTo(Disposition.DISPOSITION_UNCONFIRMED);
     }
 
-    /** No subset of the 40 even amounts meets the odd target, and the search tries them first. */
-    @Test
-    void abortsIfTheSearchEndsBeforeItFindsTheOnlySufficientPledge() {
-        putResources(10_000, "home:plant");
-        openRound(ROUND, createRoundTerms(401));
-        for (int kw = 2; kw <= 80; kw += 2) {
-            submitAccepted(ROUND, "p" + kw, createShared("home:plant", kw));
-        }
-        submitAccepted(ROUND, "sufficient", createShared("home:plant", 401));
-        putResources(401, "home:plant");
-
-        federation.runUntil(DEADLINE);
-
-        assertThat(getRound(ROUND).getAbortReason()).isEqualTo(AbortReason.ABORT_REASON_TARGET_NOT_MET);
-        assertThat(hasRoundEvent(ROUND, event -> event.getDecided().getSearchLimited()))
-                .isTrue();
-    }
-
     @Test
     void keepsTheCapacityOfADeclinedPledgeAfterAnAbort() {
         openRound(ROUND, createRoundTerms(20));
