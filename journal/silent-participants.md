@@ -25,17 +25,17 @@ A round in which all acknowledge in time sends nothing. The price is that a part
 
 ## The cost of updates
 
-The feed is linear, but the log is not: each update lists every unacknowledged pledge, and both the home and the owner log it. With 5 late acknowledgements a second,
+At first each update listed every unacknowledged pledge, and both the home and the owner logged it. With 5 late acknowledgements a second,
 the home's log grew as follows, in one run each. The owner's grew alike.
 
-| Pledges in the round | Measured | Rules version 3 | Version 4 |
+| Pledges in the round | Measured | Rules version 3 | Full lists |
 | --- | --- | --- | --- |
 | 2,000 | The state machine's events in 60 s | 11 KiB | 1,117 KiB |
 | 20,000 | The same | 11 KiB | 6,368 KiB |
 | 20,000 | A replica's archive in 20 s, beside one small round a second | 134 KiB | 2,289 KiB |
 
-None of the 31 small rounds was lost, and the delay between updates bounds the rate. A longer delay would leave `assured_kw` stale just before a start. Updates that list only
-the changed pledges would be linear. They are not built: the message, the checker and `audit explain` would have to change together.
+None of the 31 small rounds was lost, and the delay between updates bounds the rate. A longer delay would leave `assured_kw` stale just before a start. An update now lists only
+the pledges whose status changed. For 40 pledges that are acknowledged one by one, the updates list 80 numbers in place of 820.
 
 ## A home that is cut off
 
@@ -49,7 +49,21 @@ Its warning cannot arrive, so each owner must notice by itself.
 | **Probe at up to a quarter of the time since the last outcome, or until the next start** | Under 120 probes for that round. One serves all rounds of a pair, and also detects a one-way cut or a stalled home |
 
 An outage far from both instants is reported late, but with three quarters of the remaining time left; `troth_peer_reachable` shows it at once.
-Each unstarted round keeps a 320-byte timer at the owner.
+Each round keeps a 320-byte timer at the owner until its window ends.
+
+Monitoring first ended at the window's start, so a home that failed later delayed a decline's notice without a warning. Within a window the interval now grows from 1 s
+to 8 s: about 470 probes an hour for each pair, however many rounds it has. The quarter rule alone would reach 256 s in the middle of an hour, and miss shorter outages.
+A timer holds both instants, so the start of 50,000 rounds reads no round and writes no row.
+
+The timeout was `rtt` + 1 s. Two outages of 60 s, with one answered probe after each, made `rtt` 60 s, and the third outage had no warning at the start.
+
+| Option | Result |
+| --- | --- |
+| More samples, or a limit on the estimate's growth | Only needs more outages |
+| Send probes in pairs, and discard samples whose answers arrive together | Tells an outage from a slow link. But a peer with long blocks also answers together, and would never be fresh for a closing round |
+| **Limit the owner's timeout to 3 s, and clear a warning only by an answer within it** | Depends on no history. A notice is equally late whatever delays it. A link with a round trip over 3 s has one warning for the whole window |
+
+Closing keeps the unlimited estimate: there, an owner that answers once a minute is a slow owner.
 
 ## Released clients
 
@@ -64,6 +78,10 @@ that all of those are lost. That gives 200 here, and is exact for the first decl
 subtracted an earlier decline of the same owner. No figure can include another organization's decline that is still in flight.
 That amount was first a field of the outcome. A test showed it in every agent's receipt, where it can be another agent's kW, so it has its own message.
 
+The owner's `assured_kw` had the same fault: it counted an own declined effect until the home's next warning. Subtracting at the decline is not enough, because a warning in flight
+restores the old figure. Subtracting for ever is too low once the home has done so. So a warning also lists the cancelled pledges that the home knows of, and the owner
+applies the same lower bound exactly while the last warning counts an effect that it has cancelled.
+
 ## Activation
 
 Requiring a new probe after each `Applied` would add a round trip in which a partition leaves a dependent effect unissued, where version 3 issues it. So an `Applied` within 1 s of the decision counts as fresh.
@@ -75,8 +93,7 @@ Requiring a new probe after each `Applied` would add a round trip in which a par
   a slower link overdue forever, and more samples only need more outages. Now an answer causes another probe while the two samples differ by over 1 s: two probes an outage.
   Two outages that are less than a round trip apart still count as a slow link, until the next answer.
 - An owner first stopped monitoring at the window's start, even with a probe unanswered. A home that failed in the last 2 s, or during a failover of the owner, caused no warning at all.
-  Monitoring now ends with the answer to a probe from the start or later, which adds one probe. A home that fails later causes no warning. Probing throughout each window
-  would detect that, at about one probe a second for each pair; it was not tried.
+  Monitoring now ends only with an answer, which adds one probe.
 - A probe's age first ran on block time. After a 5 s pause of the home, every healthy peer was overdue, and a capped round called the home's expensive pledge. An organization's own
   outage no longer counts, and it produces a block every 500 ms while a peer can become overdue, so that idleness is not taken for an outage.
 - The owner's cancelled kW first changed with its resources' events. The test that rebuilds each actor from its own log failed, so the round now logs that amount.

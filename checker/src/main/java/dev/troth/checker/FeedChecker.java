@@ -127,7 +127,7 @@ final class FeedChecker {
                 || !local.isCommittedAs(
                         warning.getRoundId(), warning.getResource(), warning.getKw(), warning.getWindow())
                 || (warning.hasAssuredKw()
-                        ? round.warnings.stream().noneMatch(received -> repeatsWarning(warning, received, round))
+                        ? round.feedTotals.stream().noneMatch(totals -> hasTotals(warning, totals))
                         : warning.getUnconfirmedOrganizationsCount() > 0)) {
             violations.add(WARNINGS, "the feed's warning %s differs from the log", Json.print(warning));
             return;
@@ -138,15 +138,12 @@ final class FeedChecker {
         }
     }
 
-    /** A later Notice lowers {@code assured_kw} to what remains. */
-    private static boolean repeatsWarning(EffectWarning entry, Warning received, Participation round) {
+    private static boolean hasTotals(EffectWarning entry, Warning totals) {
         return entry.getUnconfirmedOrganizationsList()
-                        .equals(received.getUnconfirmedOrganizationsList().stream()
+                        .equals(totals.getUnconfirmedOrganizationsList().stream()
                                 .limit(MAX_LISTED_ORGANIZATION_COUNT)
                                 .toList())
-                && (entry.getAssuredKw() == received.getAssuredKw()
-                        || (entry.getAssuredKw() < received.getAssuredKw()
-                                && round.remainingAmountsKw.contains(entry.getAssuredKw())));
+                && entry.getAssuredKw() == totals.getAssuredKw();
     }
 
     private void checkWarningOrder(Observation.EffectFeedRead feed, LocalPledge pledge, List<WarningReason> delivered) {

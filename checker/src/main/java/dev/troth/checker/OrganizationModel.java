@@ -185,14 +185,12 @@ final class OrganizationModel {
         } else if (event.hasClosingObserved()) {
             participation.closed = true;
         } else if (event.hasWarningReceived()) {
-            participation.warnings.add(event.getWarningReceived());
-            participation.updateWarningReasons(block.getHeight());
+            participation.applyWarning(event.getWarningReceived(), block.getHeight());
+        } else if (event.hasConditionalKwReceived() || event.hasUnconditionalKwCancelled()) {
+            participation.uncertainKw += event.getConditionalKwReceived() + event.getUnconditionalKwCancelled();
         } else if (event.hasHomeReachabilityChanged()) {
             participation.homeUnreachable = !event.getHomeReachabilityChanged().getReachable();
-            if (participation.homeUnreachable
-                    != home.probes
-                            .getEvidence(Identifiers.getOrganizationId(roundId))
-                            .getOverdue()) {
+            if (participation.homeUnreachable != home.probes.isUnreachable(Identifiers.getOrganizationId(roundId))) {
                 violations.add(
                         WARNINGS,
                         "%s logged reachable=%b for the home of %s, which its probes contradict",

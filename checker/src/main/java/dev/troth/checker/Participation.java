@@ -1,6 +1,7 @@
 package dev.troth.checker;
 
 import com.google.protobuf.ByteString;
+import dev.troth.checker.WarningModel.Status;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundTerms;
@@ -30,6 +31,14 @@ final class Participation {
     final List<Warning> warnings = new ArrayList<>(0);
     boolean homeUnreachable;
 
+    /** The {@code assured_kw} and the unconfirmed organizations that each change of the feed's warnings must have. */
+    final List<Warning> feedTotals = new ArrayList<>(0);
+
+    /** The kW of the round that have a condition, and this organization's cancelled kW that have none. */
+    long uncertainKw;
+
+    private final Map<Integer, Status> statuses = new HashMap<>();
+
     /** The home has shown that the deadline has passed. */
     boolean closed;
 
@@ -43,26 +52,42 @@ final class Participation {
         this.termsHash = version.includesVersion2() ? RoundHashes.hashTerms(roundId, terms) : ByteString.EMPTY;
     }
 
+    void applyWarning(Warning warning, long height) {
+        warnings.add(warning);
+        Status.applyWarning(warning, statuses);
+        updateWarningReasons(height);
+    }
+
     /** Records each reason that the feed must give for a live effect from {@code height} on. */
     void updateWarningReasons(long height) {
         Warning warning = warnings.isEmpty() ? Warning.getDefaultInstance() : warnings.getLast();
-        Map<Integer, WarningReason> ownReasons = new HashMap<>();
-        warning.getAtRiskNumbersList()
-                .forEach(number -> ownReasons.put(number, WarningReason.WARNING_REASON_CONDITION_AT_RISK));
-        warning.getUnacknowledgedNumbersList()
-                .forEach(number -> ownReasons.put(number, WarningReason.WARNING_REASON_UNACKNOWLEDGED));
         WarningReason sharedReason =
                 warning.getUnconfirmedOrganizationsCount() > 0 && warning.getAssuredKw() < terms.getTargetKw()
                         ? WarningReason.WARNING_REASON_TARGET_AT_RISK
                         : WarningReason.WARNING_REASON_CLEARED;
+        boolean countsCancelledEffect = false;
         for (LocalPledge pledge : committed) {
-            if (!pledge.isCancelled() && pledge.invalidatedHeight == 0) {
-                pledge.setWarningReason(
-                        homeUnreachable
-                                ? WarningReason.WARNING_REASON_HOME_UNREACHABLE
-                                : ownReasons.getOrDefault(pledge.number, sharedReason),
-                        height);
+            Status status = statuses.getOrDefault(pledge.number, Status.ASSURED);
+            if (pledge.isCancelled() || pledge.invalidatedHeight != 0) {
+                countsCancelledEffect |= status == Status.ASSURED;
+                continue;
             }
+            WarningReason reason = switch (status) {
+                case UNACKNOWLEDGED -> WarningReason.WARNING_REASON_UNACKNOWLEDGED;
+                case AT_RISK -> WarningReason.WARNING_REASON_CONDITION_AT_RISK;
+                case CANCELLED, ASSURED -> sharedReason;
+            };
+            pledge.setWarningReason(homeUnreachable ? WarningReason.WARNING_REASON_HOME_UNREACHABLE : reason, height);
+        }
+        if (!warnings.isEmpty()) {
+            long assuredKw = Math.max(0, warning.getAssuredKw() - (countsCancelledEffect ? uncertainKw : 0));
+            feedTotals.add(Warning.newBuilder()
+                    .setAssuredKw(
+                            remainingAmountsKw.isEmpty()
+                                    ? assuredKw
+                                    : Math.min(assuredKw, remainingAmountsKw.getLast()))
+                    .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
+                    .build());
         }
     }
 

@@ -18,6 +18,7 @@ final class ProbeModel {
     static final long TOLERANCE_MILLIS = 1_000;
 
     private static final long INITIAL_ROUND_TRIP_MILLIS = 500;
+    private static final long MAX_HOME_TIMEOUT_MILLIS = 3_000;
 
     private static final class Peer {
         final NavigableSet<Long> unansweredMillis = new TreeSet<>();
@@ -94,6 +95,15 @@ final class ProbeModel {
     /** Returns whether {@code evidence} was true at some point of the current block. */
     boolean isAccurate(PeerFreshness evidence) {
         return evidence.equals(getEvidence(evidence.getOrganizationId())) || superseded.contains(evidence);
+    }
+
+    /** Returns whether an owner may warn that the home {@code peerId} is unreachable. */
+    boolean isUnreachable(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null
+                && !peer.unansweredMillis.isEmpty()
+                && (timeMillis - peer.getWaitStartMillis() > MAX_HOME_TIMEOUT_MILLIS
+                        || getEvidence(peerId).getOverdue());
     }
 
     PeerFreshness getEvidence(String peerId) {

@@ -4,12 +4,15 @@ import static dev.troth.checker.Check.WARNINGS;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Warning;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -23,6 +26,34 @@ final class WarningModel {
     private static final long MIN_UPDATE_DELAY_MILLIS = 100;
     private static final long OFFER_BYTES_PER_DELAY_MILLISECOND = 1_000;
 
+    /** The list of a Warning that names a pledge. */
+    enum Status {
+        UNACKNOWLEDGED(Warning.UNACKNOWLEDGED_NUMBERS_FIELD_NUMBER),
+        AT_RISK(Warning.AT_RISK_NUMBERS_FIELD_NUMBER),
+        CANCELLED(Warning.CANCELLED_NUMBERS_FIELD_NUMBER),
+        ASSURED(Warning.ASSURED_NUMBERS_FIELD_NUMBER);
+
+        private final int fieldNumber;
+
+        Status(int fieldNumber) {
+            this.fieldNumber = fieldNumber;
+        }
+
+        static void applyWarning(Warning warning, Map<Integer, Status> statusesByNumber) {
+            for (Status status : values()) {
+                status.streamNumbers(warning).forEach(number -> statusesByNumber.put(number, status));
+            }
+        }
+
+        FieldDescriptor getField() {
+            return Warning.getDescriptor().findFieldByNumber(fieldNumber);
+        }
+
+        Stream<Integer> streamNumbers(Warning warning) {
+            return ((List<?>) warning.getField(getField())).stream().map(Integer.class::cast);
+        }
+    }
+
     final List<Warning> sentWarnings = new ArrayList<>(0);
 
     /** The block time of the last warning. */
@@ -31,6 +62,9 @@ final class WarningModel {
     private final RoundModel round;
     private final Violations violations;
     private long changeMillis;
+
+    /** What the warnings so far have said of each pledge number. The others count as assured. */
+    private final Map<Integer, Status> statuses = new HashMap<>();
 
     WarningModel(RoundModel round, Violations violations) {
         this.round = round;
@@ -77,15 +111,17 @@ final class WarningModel {
             HomePledge pledge = round.findPledge(number);
             return pledge != null && pledge.organizationId.equals(receiverId);
         };
-        return warning.toBuilder()
-                .clearUnacknowledgedNumbers()
-                .addAllUnacknowledgedNumbers(warning.getUnacknowledgedNumbersList().stream()
-                        .filter(isOwn)
-                        .toList())
-                .clearAtRiskNumbers()
-                .addAllAtRiskNumbers(
-                        warning.getAtRiskNumbersList().stream().filter(isOwn).toList())
-                .build();
+        return filterNumbers(warning, isOwn);
+    }
+
+    private static Warning filterNumbers(Warning warning, Predicate<Integer> filter) {
+        Warning.Builder filtered = warning.toBuilder();
+        for (Status status : Status.values()) {
+            filtered.setField(
+                    status.getField(),
+                    status.streamNumbers(warning).filter(filter).toList());
+        }
+        return filtered.build();
     }
 
     /** Returns an upper bound on the round's {@code assured_kw} at any time so far. */
@@ -111,13 +147,14 @@ final class WarningModel {
                     WARNINGS, "round %s warned at %d, before its timeout or without a change", round.id, timeMillis);
         }
         sentWarnings.add(warning);
+        Status.applyWarning(warning, statuses);
         warningMillis = timeMillis;
     }
 
     private boolean isKnown(Warning warning) {
         return sentWarnings.isEmpty()
                 ? warning.getUnconfirmedOrganizationsCount() == 0
-                : warning.equals(sentWarnings.getLast());
+                : warning.equals(filterNumbers(sentWarnings.getLast(), _ -> false));
     }
 
     private long getTimeoutMillis() {
@@ -132,20 +169,25 @@ final class WarningModel {
     private Warning computeWarning() {
         RoundSolver solver = round.getSolver();
         BitSet assured = solver.solveCalled(pledge -> pledge.acknowledged && !pledge.cancelled);
-        BitSet unassured = solver.solveCalled(pledge -> !pledge.cancelled);
-        unassured.andNot(assured);
+        BitSet live = solver.solveCalled(pledge -> !pledge.cancelled);
         Warning.Builder warning = Warning.newBuilder().setAssuredKw(solver.sumCalledKw(assured));
         Set<String> silentIds = new TreeSet<>();
         Set<String> waitingIds = new TreeSet<>();
-        unassured.stream().mapToObj(round.pledges::get).forEach(pledge -> {
-            if (pledge.acknowledged) {
-                warning.addAtRiskNumbers(pledge.number);
+        round.pledges.stream().filter(HomePledge::isCommitted).forEach(pledge -> {
+            Status status;
+            if (!live.get(pledge.number - 1)) {
+                status = Status.CANCELLED;
+            } else if (pledge.acknowledged) {
+                status = assured.get(pledge.number - 1) ? Status.ASSURED : Status.AT_RISK;
             } else if (pledge.deferred && !pledge.activated) {
-                warning.addAtRiskNumbers(pledge.number);
+                status = Status.AT_RISK;
                 (round.appliedBy.contains(pledge.organizationId) ? waitingIds : silentIds).add(pledge.organizationId);
             } else {
-                warning.addUnacknowledgedNumbers(pledge.number);
+                status = Status.UNACKNOWLEDGED;
                 silentIds.add(pledge.organizationId);
+            }
+            if (status != statuses.getOrDefault(pledge.number, Status.ASSURED)) {
+                warning.addRepeatedField(status.getField(), pledge.number);
             }
         });
         return warning.addAllUnconfirmedOrganizations(silentIds.isEmpty() ? waitingIds : silentIds)

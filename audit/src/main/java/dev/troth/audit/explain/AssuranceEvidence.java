@@ -8,6 +8,7 @@ import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.RoundEvent;
@@ -47,7 +48,7 @@ final class AssuranceEvidence {
                     event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
                             && timeMillis < opened.getTerms().getWindow().getEndMillis());
         } else if (event.hasWarningSent()) {
-            warning = event.getWarningSent();
+            warning = WarningUpdates.applyUpdate(warning, event.getWarningSent());
         }
     }
 

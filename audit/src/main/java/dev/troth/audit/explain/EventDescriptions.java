@@ -215,9 +215,15 @@ public final class EventDescriptions {
         return warning.getUnconfirmedOrganizationsCount() == 0
                 ? "cleared the warning, with " + warning.getAssuredKw() + " kW assured"
                 : "warned that " + warning.getAssuredKw() + " kW are assured; unconfirmed: "
-                        + listItems(warning.getUnconfirmedOrganizationsList(), id -> id) + "; not acknowledged: "
-                        + listPledges(warning.getUnacknowledgedNumbersList()) + "; condition at risk: "
-                        + listPledges(warning.getAtRiskNumbersList());
+                        + listItems(warning.getUnconfirmedOrganizationsList(), id -> id)
+                        + describeChange("not acknowledged", warning.getUnacknowledgedNumbersList())
+                        + describeChange("condition at risk", warning.getAtRiskNumbersList())
+                        + describeChange("cancelled", warning.getCancelledNumbersList())
+                        + describeChange("now assured", warning.getAssuredNumbersList());
+    }
+
+    private String describeChange(String status, List<Integer> numbers) {
+        return numbers.isEmpty() ? "" : "; " + status + ": " + listPledges(numbers);
     }
 
     private static String describeFreshness(RoundEvent event, long timeMillis) {

@@ -18,7 +18,12 @@ public final class StoredTimers {
     /** An entry in each collection, and a round id of the maximum length. */
     private static final long BYTES_PER_TIMER = 320;
 
-    public record Timer(long dueMillis, String roundId) {}
+    /** The fields are those of {@link RoundTimerRow}. */
+    public record Timer(long dueMillis, String roundId, long startMillis) {
+        public Timer(long dueMillis, String roundId) {
+            this(dueMillis, roundId, 0);
+        }
+    }
 
     private final Table table;
     private final NavigableSet<Timer> timers =
@@ -31,7 +36,7 @@ public final class StoredTimers {
     }
 
     public void restoreTimer(RoundTimerRow row) {
-        putTimer(new Timer(row.getDueMillis(), row.getRoundId()));
+        putTimer(new Timer(row.getDueMillis(), row.getRoundId(), row.getStartMillis()));
     }
 
     /** Does nothing if the round has a timer already. */
@@ -60,12 +65,6 @@ public final class StoredTimers {
         return first;
     }
 
-    public void removeDue(long nowMillis) {
-        while (getNextDueMillis() <= nowMillis) {
-            removeTimer(timers.first().roundId());
-        }
-    }
-
     public boolean isEmpty() {
         return timers.isEmpty();
     }
@@ -88,6 +87,7 @@ public final class StoredTimers {
                                     RoundTimerRow.newBuilder()
                                             .setRoundId(roundId)
                                             .setDueMillis(timer.dueMillis())
+                                            .setStartMillis(timer.startMillis())
                                             .build(),
                                     roundId)));
         }

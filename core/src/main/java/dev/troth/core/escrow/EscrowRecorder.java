@@ -126,16 +126,18 @@ final class EscrowRecorder {
     void recordDecision(Participation round, MessageDecision decision) {
         List<OwnPledge> delayedDeclines = List.of();
         WarningState previousWarnings = round.getWarningState();
+        boolean wasWarningOutdated = round.isWarningOutdated();
         for (ParticipationEvent event : decision.participationEvents()) {
             if (event.hasClosingObserved() || event.hasOutcomeApplied()) {
                 delayedDeclines = EscrowMessages.listDelayedDeclines(round, log.getRules());
             }
             participations.recordEvent(round, event);
         }
-        if (!round.getWarningState().equals(previousWarnings)) {
-            round.getPledges()
-                    .runWithoutCachingPages(() ->
-                            output.warnings().addAll(round.getWarningState().listChanges(round, previousWarnings)));
+        if (!round.getWarningState().equals(previousWarnings) || wasWarningOutdated != round.isWarningOutdated()) {
+            round.getPledges().runWithoutCachingPages(() -> {
+                round.getPledges().listPledges().forEach(pledge -> recordOutdatedWarning(round, pledge));
+                output.warnings().addAll(round.getWarningState().listChanges(round, previousWarnings));
+            });
         }
         messages.sendDeclines(round, delayedDeclines);
         for (GrantChange change : decision.grantChanges()) {
@@ -209,6 +211,7 @@ final class EscrowRecorder {
         long cancelledKw = 0;
         for (PledgeChange change : changes) {
             recordEvent(round, change.pledge(), change.event());
+            recordOutdatedWarning(round, change.pledge());
             if (change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
                     && round.getRules().has(Feature.NOTICE_LOWER_BOUND)) {
                 cancelledKw += Effects.getCancelledUnconditionalKw(
@@ -223,6 +226,14 @@ final class EscrowRecorder {
                             .build());
         }
         resources.getMemory().updateCharge(round);
+    }
+
+    private void recordOutdatedWarning(Participation round, OwnPledge pledge) {
+        if (!round.isWarningOutdated() && round.getWarningState().isOutdatedBy(pledge)) {
+            participations.recordEvent(
+                    round,
+                    ParticipationEvent.newBuilder().setWarningOutdated(true).build());
+        }
     }
 
     /** Logs the state of {@code pledge} if its round may have retired before {@link #logState}. */

@@ -17,31 +17,67 @@ import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
- * Probes the homes of the rounds in which this organization has an unstarted effect. A home that does not answer can send
- * no notice and no warning, so each of those rounds is marked until it answers again.
+ * Probes the homes of the rounds in which this organization has an effect that has not ended. A home that does not answer
+ * can send no notice and no warning, so each of those rounds is marked until it answers again.
  */
 final class HomeMonitor {
     private static final long MIN_PROBE_INTERVAL_MILLIS = 1_000;
 
-    /** A probe interval is at most this part of the time since the home's last outcome, and of that until the next start. */
+    /** Applies while the window of one of the home's rounds has begun. */
+    private static final long MAX_WINDOW_PROBE_INTERVAL_MILLIS = 8_000;
+
+    /** Outages can make the measured round trip arbitrarily long, and a notice is equally late on a link that is so slow. */
+    private static final long MAX_TIMEOUT_MILLIS = 3_000;
+
+    /** A probe interval is at most this part of the time since the home's last outcome or start, and of that until the next start. */
     private static final long PROBE_INTERVAL_DIVISOR = 4;
 
     /** Added to the time at which a probe is overdue, so that a failover of the home marks no round. */
     private static final long FAILOVER_MILLIS = 2_000;
 
-    /** A round that starts sooner is monitored this long anyway, so that the loss of its first warning is detected. */
+    /** A round that starts sooner counts as unstarted for this long, so that the loss of its first warning is detected. */
     private static final long MIN_MONITORING_MILLIS = 5_000;
 
     /** The fixed cost of marking a round, in the unit of the work bound: one pledge. */
     private static final int ROUND_COST = 10;
 
-    /** A round is monitored until its home answers a probe that was sent at its timer's due time or later. */
-    private record Home(StoredTimers unmarked, StoredTimers marked) {}
+    /** An entry of {@link Home#roundCountsByStart}. */
+    private static final long BYTES_PER_START = 80;
+
+    /** A round's timer is due at its window's end. It is monitored until its home answers a probe from then or later. */
+    private static final class Home {
+        final StoredTimers unmarked = new StoredTimers(Table.MONITORED_ROUND);
+        final StoredTimers marked = new StoredTimers(Table.UNREACHABLE_ROUND);
+        final NavigableMap<Long, Integer> roundCountsByStart = new TreeMap<>();
+
+        void restoreRound(RoundTimerRow row, boolean isMarked) {
+            (isMarked ? marked : unmarked).restoreTimer(row);
+            roundCountsByStart.merge(row.getStartMillis(), 1, Integer::sum);
+        }
+
+        void addRound(StoredTimers.Timer timer) {
+            unmarked.addTimer(timer);
+            roundCountsByStart.merge(timer.startMillis(), 1, Integer::sum);
+        }
+
+        void removeStart(StoredTimers.Timer timer) {
+            roundCountsByStart.computeIfPresent(timer.startMillis(), (_, count) -> count == 1 ? null : count - 1);
+        }
+
+        long getNextStartMillis(long timeMillis) {
+            return Objects.requireNonNullElse(roundCountsByStart.higherKey(timeMillis), TimerQueue.NEVER);
+        }
+
+        long getChargedBytes() {
+            return unmarked.getChargedBytes() + marked.getChargedBytes() + BYTES_PER_START * roundCountsByStart.size();
+        }
+    }
 
     private final PeerProbes probes;
     private final ActorTable<Participation> rounds;
@@ -53,23 +89,23 @@ final class HomeMonitor {
         this.probes = probes;
         this.rounds = rounds;
         Table.MONITORED_HOME.scanRows(store, MonitoredHomeRow.parser(), row -> homeRows.put(row.getHomeId(), row));
-        Table.UNSTARTED_ROUND.scanRows(
+        Table.MONITORED_ROUND.scanRows(
                 store,
                 RoundTimerRow.parser(),
-                row -> getHome(row.getRoundId()).unmarked().restoreTimer(row));
+                row -> getHome(row.getRoundId()).restoreRound(row, /* isMarked= */ false));
         Table.UNREACHABLE_ROUND.scanRows(
                 store,
                 RoundTimerRow.parser(),
-                row -> getHome(row.getRoundId()).marked().restoreTimer(row));
+                row -> getHome(row.getRoundId()).restoreRound(row, /* isMarked= */ true));
     }
 
     /** Requires that the round's outcome has just committed a pledge of this organization. */
     void addRound(Participation round, long nowMillis) {
         Window window = round.getWindow();
-        long endMillis =
+        long startMillis =
                 Math.min(window.getEndMillis(), Math.max(window.getStartMillis(), nowMillis + MIN_MONITORING_MILLIS));
         if (round.getRules().has(Feature.WARNINGS) && !round.getHomeId().equals(probes.getHomeId())) {
-            getHome(round.getId()).unmarked().addTimer(new StoredTimers.Timer(endMillis, round.getId()));
+            getHome(round.getId()).addRound(new StoredTimers.Timer(window.getEndMillis(), round.getId(), startMillis));
             MonitoredHomeRow row = MonitoredHomeRow.newBuilder()
                     .setHomeId(round.getHomeId())
                     .setLastOutcomeMillis(nowMillis)
@@ -86,16 +122,18 @@ final class HomeMonitor {
             String homeId = entry.getKey();
             Home home = entry.getValue();
             endMonitoring(homeId, home);
-            boolean reachable = isReachable(homeId, home, nowMillis);
-            StoredTimers source = reachable ? home.marked() : home.unmarked();
+            boolean reachable = nowMillis < getUnreachableMillis(homeId, home);
+            StoredTimers source = reachable ? home.marked : home.unmarked;
+            long lastDueMillis = reachable ? getClearedUntilMillis(homeId) : TimerQueue.NEVER;
             StoredTimers.Timer timer;
-            while (work < workLimit && (timer = source.pollDue(TimerQueue.NEVER)) != null) {
+            while (work < workLimit && (timer = source.pollDue(lastDueMillis)) != null) {
                 Participation round = Objects.requireNonNull(rounds.find(timer.roundId()));
                 work += ROUND_COST + round.getPledges().getOfferedCount();
-                if (!reachable && nowMillis >= round.getWindow().getEndMillis()) {
+                if (!reachable && nowMillis >= timer.dueMillis()) {
+                    home.removeStart(timer);
                     continue;
                 }
-                (reachable ? home.unmarked() : home.marked()).addTimer(timer);
+                (reachable ? home.unmarked : home.marked).addTimer(timer);
                 recorder.accept(
                         round,
                         ParticipationEvent.newBuilder()
@@ -103,11 +141,11 @@ final class HomeMonitor {
                                         HomeReachabilityChanged.newBuilder().setReachable(reachable))
                                 .build());
             }
+            endMonitoring(homeId, home);
             if (getProbeMillis(homeId, home) <= nowMillis) {
                 probes.requestProbe(homeId);
             }
         }
-        homes.forEach(this::endMonitoring);
     }
 
     /** Returns when {@link #fireTimers} has work, given that the last block had the time {@code nowMillis}. */
@@ -116,22 +154,22 @@ final class HomeMonitor {
         for (Map.Entry<String, Home> entry : homes.entrySet()) {
             String homeId = entry.getKey();
             Home home = entry.getValue();
-            if (!(isReachable(homeId, home, nowMillis) ? home.marked() : home.unmarked()).isEmpty()) {
+            long unreachableMillis = getUnreachableMillis(homeId, home);
+            if (nowMillis < unreachableMillis
+                    && !home.marked.isEmpty()
+                    && home.marked.getNextDueMillis() <= getClearedUntilMillis(homeId)) {
                 return nowMillis;
             }
-            if (!home.unmarked().isEmpty()) {
-                nextMillis = Math.min(
-                        nextMillis, Math.min(getProbeMillis(homeId, home), getUnreachableMillis(homeId, home)));
+            if (!home.unmarked.isEmpty()) {
+                nextMillis = Math.min(nextMillis, Math.max(nowMillis, unreachableMillis));
             }
+            nextMillis = Math.min(nextMillis, getProbeMillis(homeId, home));
         }
         return nextMillis;
     }
 
     long getChargedBytes() {
-        return homes.values().stream()
-                .mapToLong(home ->
-                        home.unmarked().getChargedBytes() + home.marked().getChargedBytes())
-                .sum();
+        return homes.values().stream().mapToLong(Home::getChargedBytes).sum();
     }
 
     void captureChanges(List<RowSource> sources) {
@@ -139,50 +177,66 @@ final class HomeMonitor {
                 (homeId, row) -> sources.add(output -> output.accept(Table.MONITORED_HOME.encodeRow(row, homeId))));
         changedHomeRows.clear();
         for (Home home : homes.values()) {
-            home.unmarked().captureChanges(sources);
-            home.marked().captureChanges(sources);
+            home.unmarked.captureChanges(sources);
+            home.marked.captureChanges(sources);
         }
     }
 
     /** Time alone ends no monitoring, because an outage of this organization could then hide one of the home. */
     private void endMonitoring(String homeId, Home home) {
-        if (!home.unmarked().isEmpty()) {
-            home.unmarked().removeDue(probes.getAnsweredRequestMillis(homeId));
+        StoredTimers.Timer timer;
+        while (!home.unmarked.isEmpty()
+                && (timer = home.unmarked.pollDue(probes.getAnsweredRequestMillis(homeId))) != null) {
+            home.removeStart(timer);
         }
     }
 
-    private boolean isReachable(String homeId, Home home, long nowMillis) {
-        return nowMillis < getUnreachableMillis(homeId, home);
+    /**
+     * Returns the last window end whose rounds the latest answer clears. A late answer clears only those that had ended at
+     * its probe, so that neither a slow link nor repeated outages make a warning alternate.
+     */
+    private long getClearedUntilMillis(String homeId) {
+        return probes.getLastRoundTripMillis(homeId) <= MAX_TIMEOUT_MILLIS
+                ? TimerQueue.NEVER
+                : probes.getAnsweredRequestMillis(homeId);
     }
 
     /** It does not wait for a failover if the warning would then miss the next start, or if a round is marked already. */
     private long getUnreachableMillis(String homeId, Home home) {
-        long overdueMillis = probes.getOverdueMillis(homeId);
-        return overdueMillis == TimerQueue.NEVER || !home.marked().isEmpty()
+        long overdueMillis = probes.getOverdueMillis(homeId, MAX_TIMEOUT_MILLIS);
+        return overdueMillis == TimerQueue.NEVER || !home.marked.isEmpty()
                 ? overdueMillis
                 : Math.clamp(
-                        home.unmarked().getNextDueMillis() - MIN_MONITORING_MILLIS,
+                        home.getNextStartMillis(probes.getAnsweredRequestMillis(homeId)) - MIN_MONITORING_MILLIS,
                         overdueMillis,
                         overdueMillis + FAILOVER_MILLIS);
     }
 
     /** Probes are due at multiples of a power of two seconds, so one block serves many homes. */
     private long getProbeMillis(String homeId, Home home) {
-        if (home.unmarked().isEmpty() || probes.getOverdueMillis(homeId) != TimerQueue.NEVER) {
+        if (home.roundCountsByStart.isEmpty() || probes.getOverdueMillis(homeId) != TimerQueue.NEVER) {
             return TimerQueue.NEVER;
         }
         long lastMillis = probes.getAnsweredRequestMillis(homeId);
-        long distanceMillis = Math.min(
-                lastMillis - Objects.requireNonNull(homeRows.get(homeId)).getLastOutcomeMillis(),
-                home.unmarked().getNextDueMillis() - lastMillis);
+        long maxIntervalMillis = home.marked.isEmpty() ? getMaxProbeIntervalMillis(homeId, home, lastMillis) : 0;
         long intervalMillis = MIN_PROBE_INTERVAL_MILLIS
-                * Long.highestOneBit(Math.max(1, distanceMillis / PROBE_INTERVAL_DIVISOR / MIN_PROBE_INTERVAL_MILLIS));
+                * Long.highestOneBit(Math.max(1, maxIntervalMillis / MIN_PROBE_INTERVAL_MILLIS));
         return (lastMillis / intervalMillis + 1) * intervalMillis;
     }
 
+    private long getMaxProbeIntervalMillis(String homeId, Home home, long lastMillis) {
+        long distanceMillis = Math.min(
+                lastMillis - Objects.requireNonNull(homeRows.get(homeId)).getLastOutcomeMillis(),
+                home.getNextStartMillis(lastMillis) - lastMillis);
+        Long startMillis = home.roundCountsByStart.floorKey(lastMillis);
+        return startMillis == null
+                ? distanceMillis / PROBE_INTERVAL_DIVISOR
+                : Math.min(
+                        Math.min(distanceMillis, lastMillis - startMillis) / PROBE_INTERVAL_DIVISOR,
+                        MAX_WINDOW_PROBE_INTERVAL_MILLIS);
+    }
+
     private Home getHome(String roundId) {
-        return homes.computeIfAbsent(
-                Identifiers.getOrganizationId(roundId),
-                _ -> new Home(new StoredTimers(Table.UNSTARTED_ROUND), new StoredTimers(Table.UNREACHABLE_ROUND)));
+        return homes.computeIfAbsent(Identifiers.getOrganizationId(roundId), _ -> new Home());
     }
 }

@@ -6,6 +6,7 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_HOME_UNREACHABLE;
 import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
 
+import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an organization warns its agents of in one round. The feed's warnings are the differences between two states.
  *
- * @param warning the home's last one
+ * @param warning the home's last one, with every pledge that is not assured
  */
 record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
     /** Each of a round's feed entries repeats them. */
@@ -37,7 +38,7 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
         boolean hasOtherOrganizations = !listOrganizations().equals(previous.listOrganizations());
         List<EffectWarning> entries = new ArrayList<>();
         for (OwnPledge pledge : round.getPledges().listPledges()) {
-            if (!pledge.isCommitted() || pledge.isDeclined() || pledge.isExpired() || pledge.hasLostCondition()) {
+            if (!pledge.isCommitted() || isCancelled(pledge)) {
                 continue;
             }
             WarningReason reason = findReason(round, pledge.getNumber());
@@ -52,6 +53,19 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
             }
         }
         return entries;
+    }
+
+    /** Returns whether the warning's {@code assured_kw} counts {@code pledge} although that is cancelled. */
+    boolean isOutdatedBy(OwnPledge pledge) {
+        return warning != null
+                && pledge.isCommitted()
+                && isCancelled(pledge)
+                && WarningUpdates.getNumberLists(warning).stream()
+                        .allMatch(numbers -> Collections.binarySearch(numbers, pledge.getNumber()) < 0);
+    }
+
+    private static boolean isCancelled(OwnPledge pledge) {
+        return pledge.isDeclined() || pledge.isExpired() || pledge.hasLostCondition();
     }
 
     private WarningReason findReason(Participation round, int number) {

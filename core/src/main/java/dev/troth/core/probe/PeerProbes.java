@@ -166,10 +166,22 @@ public final class PeerProbes implements Freshness {
 
     /** Returns from when {@code peerId} is overdue unless it answers, or {@link TimerQueue#NEVER} if it owes no answer. */
     public long getOverdueMillis(String peerId) {
+        return getOverdueMillis(peerId, Long.MAX_VALUE);
+    }
+
+    /** As {@link #getOverdueMillis(String)}, but no answer may take longer than {@code maxTimeoutMillis}. */
+    public long getOverdueMillis(String peerId, long maxTimeoutMillis) {
         Peer peer = peers.get(peerId);
         return peer == null || peer.unansweredMillis.isEmpty()
                 ? TimerQueue.NEVER
-                : peer.waitStartMillis.getFirst() + peer.getRoundTripMillis() + TOLERANCE_MILLIS + 1;
+                : peer.waitStartMillis.getFirst()
+                        + Math.min(peer.getRoundTripMillis() + TOLERANCE_MILLIS, maxTimeoutMillis)
+                        + 1;
+    }
+
+    public long getLastRoundTripMillis(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer == null ? INITIAL_ROUND_TRIP_MILLIS : peer.row.getLastRoundTripMillis();
     }
 
     @Override

@@ -3,9 +3,11 @@ package dev.troth.core.round;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.AssuranceRow;
 import dev.troth.proto.Warning;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a finalized round knows about the acknowledgements of its effects, and what it has warned of. */
@@ -27,7 +29,7 @@ final class Assurance {
     }
 
     void recordWarning(Warning sent) {
-        warning = sent;
+        warning = WarningUpdates.applyUpdate(Objects.requireNonNullElse(warning, Warning.getDefaultInstance()), sent);
     }
 
     /** Returns false if no evaluation can find a reason to send a warning. */

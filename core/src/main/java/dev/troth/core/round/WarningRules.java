@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Warning;
@@ -51,10 +52,16 @@ final class WarningRules {
         PledgeSets.forEachNumber(unacknowledged, builder::addUnacknowledgedNumbers);
         PledgeSets.forEachNumber(
                 PledgeSets.subtract(live, PledgeSets.unite(assured, unacknowledged)), builder::addAtRiskNumbers);
+        PledgeSets.forEachNumber(PledgeSets.subtract(selection.getMembers(), live), builder::addCancelledNumbers);
         Warning warning = builder.build();
         Warning previous = assurance.findWarning();
         boolean isKnown = previous == null ? warning.getUnconfirmedOrganizationsCount() == 0 : previous.equals(warning);
-        return isKnown ? null : round.newLinkedEvent().setWarningSent(warning).build();
+        if (isKnown) {
+            return null;
+        }
+        return round.newLinkedEvent()
+                .setWarningSent(previous == null ? warning : WarningUpdates.createUpdate(previous, warning))
+                .build();
     }
 
     private static long getTimeoutMillis(RoundActor round) {

@@ -9,7 +9,6 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createWindowAtOffsets;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.Requests.requirePledge;
-import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,28 +44,6 @@ class ProtocolLimitKnownIssueTest extends Scenario {
         assertThat(listEffects("home")).hasSize(1);
         assertThat(getRound(ROUND).getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_FINALIZED);
         assertThat(getRound(ROUND).getRemainingKw()).isZero();
-    }
-
-    @Test
-    void givesNoWarningIfTheHomeFailsDuringTheWindow() {
-        putResources(10, "west:plant");
-        openRound(ROUND, createRoundTerms(20).setWindow(createWindowAtOffsets(60_000, 600_000)));
-        submitAccepted(ROUND, "p", createFirm("east:plant", 10));
-        submitAccepted(ROUND, "p", createFirm("west:plant", 10).setCondition(requirePledge("east:p")));
-        federation.runUntil(DEADLINE + 1_000);
-        federation.execute("east", AGENT, createResponse("east:p", EFFECT_RESPONSE_ACKNOWLEDGED));
-        federation.execute("west", AGENT, createResponse("west:p", EFFECT_RESPONSE_ACKNOWLEDGED));
-        federation.runUntil(DEADLINE + 60_000);
-
-        federation.pause("home", DEADLINE + 300_000);
-        federation.execute("east", AGENT, createResponse("east:p", EFFECT_RESPONSE_DECLINED));
-        federation.runUntil(DEADLINE + 299_000);
-
-        TestOrganization west = federation.getOrganization("west");
-        assertThat(west.warnings).isEmpty();
-        assertThat(west.notices).isEmpty();
-        federation.runFor(2_000);
-        assertThat(west.notices).hasSize(1);
     }
 
     @Test

@@ -14,10 +14,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Event;
+import dev.troth.proto.Warning;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class WarningBacklogTest extends Scenario {
@@ -57,10 +58,8 @@ class WarningBacklogTest extends Scenario {
                 .isEqualTo(2);
     }
 
-    /** Expected failure: the updates together list a number of pledges that is quadratic in the round's size. */
     @Test
-    @Tag("known-issue")
-    void repeatsEveryUnacknowledgedPledgeInEachUpdate() {
+    void listsOnlyChangedPledgesInAnUpdate() {
         int pledgeCount = 40;
         putResources(pledgeCount, "east:plant");
         openRound("home:r", createRoundTerms(1));
@@ -74,10 +73,18 @@ class WarningBacklogTest extends Scenario {
             federation.runFor(500);
         }
 
-        int listedCount = federation.getOrganization("home").events.stream()
-                .mapToInt(event -> event.getRound().getWarningSent().getUnacknowledgedNumbersCount())
+        assertThat(countListedPledges("home", event -> event.getRound().getWarningSent()))
+                .isEqualTo(2 * pledgeCount);
+        assertThat(countListedPledges("east", event -> event.getParticipation().getWarningReceived()))
+                .isEqualTo(2 * pledgeCount);
+        assertThat(federation.getOrganization("east").warnings).hasSize(2 * pledgeCount);
+    }
+
+    private int countListedPledges(String organizationId, Function<Event, Warning> getWarning) {
+        return federation.getOrganization(organizationId).events.stream()
+                .map(getWarning)
+                .mapToInt(warning -> warning.getUnacknowledgedNumbersCount() + warning.getAssuredNumbersCount())
                 .sum();
-        assertThat(listedCount).isEqualTo(pledgeCount * (pledgeCount + 1) / 2);
     }
 
     private long countBlocks(String organizationId, Predicate<Event> filter) {

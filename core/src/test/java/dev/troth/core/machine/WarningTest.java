@@ -260,15 +260,96 @@ class WarningTest extends Scenario {
     }
 
     @Test
-    void stopsProbingTheHomeAtTheStart() {
+    void stopsProbingTheHomeAtTheEnd() {
         finalizeAndAcknowledge(createRoundTerms(800).setWindow(createWindowAtOffsets(60_000, HOUR)));
 
-        federation.runUntil(START + 600_000);
+        federation.runUntil(START + 2 * HOUR);
 
         assertThat(federation.getOrganization("west").sent.get("home"))
                 .filteredOn(StreamMessage::hasProbe)
-                .last()
-                .matches(message -> message.getProbe().getTimeMillis() == START + 60_000);
+                .hasSizeLessThan(520)
+                .filteredOn(message -> message.getProbe().getTimeMillis() >= START + HOUR)
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 5000", "20000, 8000", "1800000, 12000"})
+    void warnsIfTheHomeFailsDuringTheWindow(long outageOffsetMillis, long detectionMillis) {
+        finalizeAndAcknowledge(createRoundTerms(800));
+        federation.runUntil(START + HOUR + outageOffsetMillis);
+
+        federation.pause("home", federation.getTimeMillis() + 240_000);
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        federation.runFor(detectionMillis);
+
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
+        assertThat(federation.getOrganization("west").notices).isEmpty();
+        federation.runFor(240_000);
+        assertThat(federation.getOrganization("west").notices).hasSize(1);
+        assertThat(getRound("west", ROUND_ID).getHomeUnreachable()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void keepsTheWarningIfTheHomeAnswersOnlyOneProbeBetweenOutages(int outageCount) {
+        finalizeAndAcknowledge(createRoundTerms(800));
+        federation.runUntil(START + HOUR - 30_000 - 60_000L * outageCount);
+        for (int index = 0; index < outageCount; index++) {
+            federation.pause("home", federation.getTimeMillis() + 60_000);
+            // A message takes 25 to 35 ms, so the answer arrives and the next probe does not.
+            federation.runFor(60_040);
+        }
+        federation.pause("home", START + HOUR + 60_000);
+
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        federation.runUntil(START + HOUR);
+
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_700, 30_000})
+    void warnsOnceIfEveryRoundTripExceedsTheTimeout(long oneWayMillis) {
+        finalizeAndAcknowledge(createRoundTerms(800).setWindow(createWindowAtOffsets(300_000, 600_000)));
+
+        federation.delayLinks("west", oneWayMillis);
+        federation.runUntil(START + 600_000);
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
+
+        federation.runFor(150_000);
+        assertThat(getRound("west", ROUND_ID).getHomeUnreachable()).isFalse();
+    }
+
+    @Test
+    void subtractsAnOwnDeclineFromAssuredKwWhileTheHomeIsUnreachable() {
+        finalizeWithSilentEast(createRoundTerms(800));
+        acknowledge("east");
+        federation.runFor(1_000);
+        federation.pause("home", federation.getTimeMillis() + 60_000);
+
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        federation.storeCheckpoints();
+
+        assertThat(getRound("east", ROUND_ID).getAssuredKw()).isEqualTo(200);
+        federation.runFor(61_000);
+        assertThat(getRound("east", ROUND_ID).getAssuredKw()).isEqualTo(200);
+    }
+
+    @Test
+    void subtractsAnOwnDeclineFromAWarningThatWasInFlight() {
+        finalizeWithSilentEast(createRoundTerms(800));
+        acknowledge("east");
+        federation.runFor(50);
+        federation.delayLinks("east", 1_000);
+        federation.runFor(500);
+
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        // The first warning did not count the effect.
+        assertThat(getRound("east", ROUND_ID).getAssuredKw()).isEqualTo(200);
+        federation.runFor(800);
+
+        assertThat(getRound("east", ROUND_ID).getUnconfirmedOrganizationsList()).isEmpty();
+        assertThat(getRound("east", ROUND_ID).getAssuredKw()).isEqualTo(200);
     }
 
     @Test
