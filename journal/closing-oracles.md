@@ -41,7 +41,7 @@ The test now omits such declines, and requires no report to such plants. By that
 | 1 s | 18 | Version 4 decides 60 ms later, so another instant loses its outcome |
 | 3 s | 326 | Version 4 typically decides at 7.6 s, and version 3 at 12 s. A fault in between aborts version 3's round, or lets it call another plant |
 
-The test therefore accepts such a run only if the decision times differ, and the fault is a decline or never ends, and began too late for the decision to observe.
+The test first exempted such runs. [Strict properties](#an-earlier-decision-moves-the-exposure) have replaced that.
 
 A small pledge that requires an unneeded owner was suspected of expiring a round. In 30 runs at a 3 s round trip, a fault of that owner left version 3 without any effect. In version 4, none did.
 
@@ -58,15 +58,32 @@ The exemption allowed an outage from three one-way trips before the decision, wh
 | 132 | A lasting outage, at 3 s | 29 to 1,499 ms afterwards, with the outcome in flight |
 | 18 | A lasting outage, at 1 s | 29 to 499 ms afterwards, likewise |
 
-So no fresher answer existed in any of them. Lasting outages half-execute 236 other runs in version 3 alone. The exemption now covers only
-outages within one one-way trip of the decision.
+So no fresher answer existed in any of them. Lasting outages half-execute 236 other runs in version 3 alone.
 
-No single run is unavoidable: another decision time moves the exposed interval. In the 18, the slow owner's grant arrives, and the home then probes a near owner again.
-The slow link must therefore last 60 ms longer, and the near owner's answer is 940 ms younger than in version 3.
+Two faults of version 4 remained, both while a round waits for an owner 1 s away.
 
-**Four runs do rest on a needlessly stale answer, in both versions**, so the comparison never showed them. The round is ready early and waits 1 s for the slow owner.
-A near owner, cut off at 529 ms, stays fresh although its next answer is 440 ms late. A tolerance below 1 s would shorten this interval, but a delayed
-answer could then postpone a decision. That was not tried. `SlowLinkKnownIssueTest` has one run of each kind.
+| Fault | Options | Result |
+| --- | --- | --- |
+| In the 18, the slow owner's grant arrived, and the home then probed a near owner again. The slow link had to last 60 ms longer | Accept the older answer, as version 3 does: that is the next fault. Time one probe to the slow owner's round trip: unknown at first contact. **Probe the near owners every 50 ms until the slow one answers or is overdue** | Decides at 1,000 ms, not 1,060. None of the 18 remains |
+| A near owner, cut off at 529 ms, stayed fresh although its next answer was 440 ms late. Version 3 does the same, so no comparison showed it | Limit each unanswered probe's age: after a rise in the round trip, some probe is always too old. **Limit the time since the later of that probe and the last answer** | An outage of the near owner is detected in two of its round trips, not in 1 s |
+
+The refresh ends with one answer, not with the round's next evaluation. That would cost up to 10 further probes for each owner of each round that misses its deadline's block.
+
+## An earlier decision moves the exposure
+
+Of 30,296 runs, 346 are still half-executed only in version 4. All have a 3 s round trip, and version 4 decided first. No protocol that is faster avoids them all.
+
+Call an instant *exposed* if a lasting outage of an owner that starts then half-executes the round. Let protocol P give two plants their effects by time `t` without a fault,
+and let version 3 still need an answer from both at `t`. An outage from the deadline makes neither act, and one from `t` lets both act. Move its start from `t` back, one arrival at a time.
+Each step changes what only one organization has received, and the two are cut off from each other from then on, so at most one plant changes its action. Some step therefore has exactly one
+acting: P has an exposed instant before `t`. Version 3 never finalizes in that run, and so gets it right. A decline is simpler: between the two decisions it aborts version 3's round, and comes after P's effects.
+Only a protocol that waits for version 3's 12 s passes the comparison.
+
+`FaultSweepTest` therefore requires these of every run, with no exemption:
+
+- A run that is half-executed only in version 4 was decided earlier there. No run delivers in version 3 and has no effect in version 4.
+- Whatever version 3 does, a half-execution needs a decline that could not arrive before the decision, or a lasting outage from at most 120 ms before it.
+- For each round, link and kind of outage, the exposed instants add up to no more than version 3's. The sum is over the organizations, because under a cap the versions can call different plants.
 
 ## A pause of the home made a healthy owner overdue
 

@@ -50,7 +50,8 @@ Version 3 opened any round. With a window that ended 4.5 s after the deadline, o
 
 An unmeasured peer becomes overdue after 1.5 s. With less than that, one silent owner could expire a round that does not need it. With 2 s, an owner 960 ms away still counts.
 
-A close `decide_by` is not refused, because early requests let such a round finalize. It now ends grace halfway, where version 3 waited for a shared vote and then expired.
+A close `decide_by` is not refused, because early requests let such a round finalize. For a while it ended grace halfway, so that a silent owner could not expire the round.
+That left out a shared pledge that version 3 counted, whose owner paused for 1.5 of 2 s. Grace is a promise to the agent, and an opener can set a shorter one, so `decide_by` no longer shortens it.
 
 ## Work and memory
 

@@ -87,6 +87,8 @@ class ProbeKnowledge(HomeKnowledge):
         if self.is_always_fresh(owner_id) or (has_applied and now_millis - ready_millis <= PROBE_TOLERANCE_MILLIS):
             return True
         peer = next((each for each in event.get("freshness", []) if each["organization_id"] == owner_id), {})
+        if peer.get("late"):
+            return False
         request_millis, round_trip_millis = peer.get("request_time_millis", 0), peer.get("round_trip_millis", 0)
         return now_millis - request_millis <= round_trip_millis + PROBE_TOLERANCE_MILLIS and (
             has_applied or ready_millis - request_millis <= max(MIN_BOUND_MILLIS, 2 * round_trip_millis)

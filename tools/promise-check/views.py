@@ -107,7 +107,7 @@ def get_grace_seconds(history: "History", outcome: dict, *, with_decide_by: bool
     grace_seconds = float(terms.get("grace", "PT3S")[2:-1])
     if outcome.get("rules_version", 1) < DELIVERY_MARGIN_VERSION:
         return grace_seconds
-    closing_millis = get_closing_millis(history, outcome, with_decide_by=with_decide_by or is_from_version_4(outcome))
+    closing_millis = get_closing_millis(history, outcome, with_decide_by=with_decide_by)
     return min(grace_seconds, (closing_millis - min(closing_millis // 2, MAX_WAIT_MARGIN_MILLIS)) / 1000)
 
 

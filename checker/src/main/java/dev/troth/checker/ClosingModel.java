@@ -24,7 +24,7 @@ import java.util.function.ToLongFunction;
 /** Follows the grants, the attempts and the owners' freshness of a version 4 round at its home. */
 final class ClosingModel {
     private static final long MAX_LEAD_MILLIS = 1_000;
-    private static final long MIN_AGE_LIMIT_MILLIS = 100;
+    static final long MIN_AGE_LIMIT_MILLIS = 100;
     private static final long MAX_CUTOFF_MARGIN_MILLIS = 2_000;
 
     /** Only a decision says whether its search was limited. The search of a round of this size never is. */
@@ -155,6 +155,7 @@ final class ClosingModel {
         PeerFreshness peer = evidence.getOrDefault(organizationId, PeerFreshness.getDefaultInstance());
         long requestMillis = peer.getRequestTimeMillis();
         return requestMillis != 0
+                && !peer.getLate()
                 && sinceMillis - requestMillis <= Math.max(MIN_AGE_LIMIT_MILLIS, 2 * peer.getRoundTripMillis())
                 && home.timeMillis - requestMillis <= peer.getRoundTripMillis() + ProbeModel.TOLERANCE_MILLIS;
     }
@@ -232,9 +233,11 @@ final class ClosingModel {
     }
 
     private void applyGraceElapsed() {
-        long marginMillis = Math.clamp((getLimitMillis() - attemptStartMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
+        long marginMillis =
+                Math.clamp((getDeliveryLimitMillis() - attemptStartMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
         long waitedMillis = home.runningMillis - attemptStartRunningMillis;
-        if (waitedMillis < Terms.getGraceMillis(round.terms) && home.timeMillis < getLimitMillis() - marginMillis) {
+        if (waitedMillis < Terms.getGraceMillis(round.terms)
+                && home.timeMillis < getDeliveryLimitMillis() - marginMillis) {
             violations.add(DISPOSITIONS, "round %s ended its grace after running for %d ms", round.id, waitedMillis);
         }
         graceElapsed = true;
@@ -256,8 +259,12 @@ final class ClosingModel {
         }
     }
 
+    private long getDeliveryLimitMillis() {
+        return round.terms.getWindow().getEndMillis() - round.getDeliveryMarginMillis();
+    }
+
     private long getLimitMillis() {
-        long limitMillis = round.terms.getWindow().getEndMillis() - round.getDeliveryMarginMillis();
+        long limitMillis = getDeliveryLimitMillis();
         return round.terms.getDecideByMillis() == 0
                 ? limitMillis
                 : Math.min(limitMillis, round.terms.getDecideByMillis());

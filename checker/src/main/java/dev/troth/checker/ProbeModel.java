@@ -26,6 +26,7 @@ final class ProbeModel {
         long roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long previousRoundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long roundTripEndMillis;
+        long answerArrivalMillis;
         final Map<Long, Long> outageMillisByProbe = new HashMap<>();
 
         long getWaitStartMillis() {
@@ -114,12 +115,16 @@ final class ProbeModel {
         long roundTripMillis = Math.min(peer.roundTripMillis, peer.previousRoundTripMillis);
         boolean overdue = !peer.unansweredMillis.isEmpty()
                 && timeMillis - peer.getWaitStartMillis() > roundTripMillis + TOLERANCE_MILLIS;
+        boolean late = !peer.unansweredMillis.isEmpty()
+                && timeMillis - Math.max(peer.unansweredMillis.first(), peer.answerArrivalMillis)
+                        > Math.max(ClosingModel.MIN_AGE_LIMIT_MILLIS, 2 * roundTripMillis);
         return !overdue && peer.lastAnswer.getRequestTimeMillis() == 0
                 ? createEmptyEvidence(peerId)
                 : peer.lastAnswer
                         .setOrganizationId(peerId)
                         .setRoundTripMillis(roundTripMillis)
                         .setOverdue(overdue)
+                        .setLate(late)
                         .build();
     }
 
@@ -130,6 +135,7 @@ final class ProbeModel {
             return; // The receiver logs InvalidMessage.
         }
         superseded.add(getEvidence(message.peerId()));
+        peer.answerArrivalMillis = timeMillis;
         peer.unansweredMillis.headSet(requestMillis, true).clear();
         peer.outageMillisByProbe.keySet().retainAll(peer.unansweredMillis);
         if (requestMillis >= peer.roundTripEndMillis) {

@@ -128,7 +128,9 @@ public final class ClosingEvaluation {
             return false;
         }
         BitSet stale = PledgeSets.subtract(possible, findFresh(sinceMillis));
-        return state.isGraceElapsed() ? stale.intersects(responsive) : !stale.isEmpty();
+        boolean awaitsOverdueOwners = !state.isGraceElapsed()
+                && home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis());
+        return awaitsOverdueOwners ? !stale.isEmpty() : stale.intersects(responsive);
     }
 
     private @Nullable RoundEvent tryFinalize(long readyMillis) {

@@ -27,17 +27,20 @@ final class ClosingTimes {
 
     /** Returns the latest end of a wait from {@code startMillis}. It gets at least half of the time until the limit. */
     static long getCutoffMillis(ClosingRound round, long startMillis) {
-        long limitMillis = getLimitMillis(round);
+        return subtractCutoffMargin(getLimitMillis(round), startMillis);
+    }
+
+    private static long subtractCutoffMargin(long limitMillis, long startMillis) {
         return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
     }
 
-    /** Returns when grace ends if the home keeps running. */
+    /** Returns when grace ends if the home keeps running. {@code decide_by} does not shorten it. */
     static long getGraceEndMillis(ClosingRound round, HomeContext home) {
         ClosingState state = round.getClosingState();
         long startMillis = state.getAttemptStartMillis();
         long outageMillis = Math.max(0, home.skippedMillis() - state.getSkippedMillis());
         return Math.min(
-                getCutoffMillis(round, startMillis),
+                subtractCutoffMargin(round.getDeliveryLimitMillis(), startMillis),
                 startMillis + outageMillis + round.getTerms().getGraceMillis());
     }
 }

@@ -3,6 +3,7 @@ package dev.troth.core.closing;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.probe.PeerProbes;
 import java.util.BitSet;
+import java.util.List;
 
 /** Requests the probes of a closing round that has no event, and finds what can give it one. */
 public final class ClosingWait {
@@ -20,11 +21,10 @@ public final class ClosingWait {
             return new Wait(ClosingTimes.getExpiryMillis(round), awaited);
         }
         long intervalStartMillis = home.nowMillis() - home.nowMillis() % PROBE_INTERVAL_MILLIS;
-        long untilMillis = Math.min(
-                intervalStartMillis + PROBE_INTERVAL_MILLIS,
-                state.isGraceElapsed()
-                        ? ClosingTimes.getLimitMillis(round)
-                        : ClosingTimes.getGraceEndMillis(round, home));
+        long untilMillis = Math.min(intervalStartMillis + PROBE_INTERVAL_MILLIS, ClosingTimes.getLimitMillis(round));
+        if (!state.isGraceElapsed()) {
+            untilMillis = Math.min(untilMillis, ClosingTimes.getGraceEndMillis(round, home));
+        }
         boolean awaitsAnswers = state.getReadyMillis() != ClosingState.NOT_READY
                 || round.getTerms().getCapKw() != 0;
         long stepMillis = Math.max(state.getAttemptStartMillis(), state.getReadyMillis());
@@ -44,6 +44,28 @@ public final class ClosingWait {
                 untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));
             }
         }
+        if (needsFreshness) {
+            requestRefreshes(round, probes, stepMillis);
+        }
         return new Wait(untilMillis, awaited);
+    }
+
+    /** Keeps the other owners fresh while one owes a report, or the answer that makes it fresh. */
+    private static void requestRefreshes(ClosingRound round, PeerProbes probes, long stepMillis) {
+        ClosingState state = round.getClosingState();
+        BitSet peers = PledgeSets.filter(
+                round.getPledges().getOwners(),
+                owner -> !round.getOrganizationId(owner).equals(probes.getHomeId()));
+        List<String> peerIds = peers.stream().mapToObj(round::getOrganizationId).toList();
+        BitSet waiting = state.findWaitingOwners();
+        peers.stream().forEach(owner -> {
+            String ownerId = round.getOrganizationId(owner);
+            if (!probes.isFresh(ownerId, stepMillis)) {
+                probes.getRefresher().refreshUntilAnswer(peerIds, ownerId, stepMillis);
+            }
+            if (waiting.get(owner)) {
+                probes.getRefresher().refreshUntilAnswer(peerIds, ownerId, state.getRequestMillis());
+            }
+        });
     }
 }

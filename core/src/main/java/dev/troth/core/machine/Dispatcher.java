@@ -99,6 +99,7 @@ final class Dispatcher {
         } else {
             fireRoundTimers(cancelledPledgeCount);
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
+            actors.probes.getRefresher().sendDueProbes();
             long warningWork = input.throttlesTimers() ? THROTTLED_TIMER_WORK : BASE_TIMER_WORK;
             actors.rounds.getWarnings().fireTimers(warningWork);
             actors.escrow.monitorHomes(warningWork);

@@ -130,7 +130,9 @@ public final class StateMachine {
                 actors.rounds.getScheduler().isAnyGraceRunning() || actors.probes.needsHeartbeat(timeMillis)
                         ? timeMillis + HEARTBEAT_MILLIS
                         : TimerQueue.NEVER;
-        return Math.min(heartbeatMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
+        long probeMillis =
+                Math.min(heartbeatMillis, actors.probes.getRefresher().getNextTimerMillis(timeMillis));
+        return Math.min(probeMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
 
     public StateQueries getQueries() {

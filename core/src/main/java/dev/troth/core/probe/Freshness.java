@@ -13,6 +13,10 @@ public interface Freshness {
     /** How much longer than a round trip an answer may take, and how long it stays fresh after that round trip. */
     long TOLERANCE_MILLIS = 1_000;
 
+    static long getAgeLimitMillis(long roundTripMillis) {
+        return Math.max(MIN_AGE_LIMIT_MILLIS, 2 * roundTripMillis);
+    }
+
     String getHomeId();
 
     long getTimeMillis();
@@ -39,10 +43,11 @@ public interface Freshness {
             return organizationId.equals(getHomeId());
         }
         long roundTripMillis = peer.getRoundTripMillis();
-        return peer.getRequestTimeMillis()
-                >= Math.max(
-                        readyMillis - Math.max(MIN_AGE_LIMIT_MILLIS, 2 * roundTripMillis),
-                        getTimeMillis() - roundTripMillis - TOLERANCE_MILLIS);
+        return !peer.getLate()
+                && peer.getRequestTimeMillis()
+                        >= Math.max(
+                                readyMillis - getAgeLimitMillis(roundTripMillis),
+                                getTimeMillis() - roundTripMillis - TOLERANCE_MILLIS);
     }
 
     /** Returns what {@link LoggedFreshness} needs to give the same answers for {@code organizationIds}. */

@@ -31,7 +31,10 @@ public final class PeerProbes implements Freshness {
         final Deque<Long> waitStartMillis;
 
         Peer(PeerProbesRow stored) {
-            row = stored.toBuilder().clearUnansweredMillis().clearWaitStartMillis();
+            row = stored.toBuilder()
+                    .clearUnansweredMillis()
+                    .clearWaitStartMillis()
+                    .clearRefreshes();
             unansweredMillis = new ArrayDeque<>(stored.getUnansweredMillisList());
             waitStartMillis = new ArrayDeque<>(stored.getWaitStartMillisList());
         }
@@ -42,6 +45,13 @@ public final class PeerProbes implements Freshness {
 
         boolean hasUnequalRoundTrips() {
             return Math.abs(row.getLastRoundTripMillis() - row.getPreviousRoundTripMillis()) > TOLERANCE_MILLIS;
+        }
+
+        /** Each answer restarts the wait, so a peer whose round trip has just risen is not late for good. */
+        boolean isLate(long nowMillis) {
+            return !unansweredMillis.isEmpty()
+                    && nowMillis - Math.max(unansweredMillis.getFirst(), row.getAnswerArrivalMillis())
+                            > Freshness.getAgeLimitMillis(getRoundTripMillis());
         }
 
         long getLastRequestMillis() {
@@ -70,12 +80,23 @@ public final class PeerProbes implements Freshness {
     private final EventLog log;
     private final Streams streams;
     private final Map<String, Peer> peers = new TreeMap<>();
+    private final ProbeRefresher refresher;
 
     public PeerProbes(String organizationId, EventLog log, Streams streams, List<PeerProbesRow> rows) {
         this.organizationId = organizationId;
         this.log = log;
         this.streams = streams;
         rows.forEach(row -> peers.put(row.getPeerId(), new Peer(row)));
+        refresher = new ProbeRefresher(this, rows);
+    }
+
+    public ProbeRefresher getRefresher() {
+        return refresher;
+    }
+
+    long getRoundTripMillis(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer == null ? INITIAL_ROUND_TRIP_MILLIS : peer.getRoundTripMillis();
     }
 
     /** Does nothing if {@code peerId} is this organization, is overdue, or was probed at this block time. */
@@ -135,6 +156,7 @@ public final class PeerProbes implements Freshness {
         peer.addRoundTrip(requestMillis, log.getTimeMillis());
         peer.row
                 .setAnsweredMillis(requestMillis)
+                .setAnswerArrivalMillis(log.getTimeMillis())
                 .setAnswerSequence(inbound.sequence())
                 .setAnswerHeight(log.getHeight());
         // Otherwise two outages, however far apart, could be the last two round trips, and count as a slow link.
@@ -159,7 +181,7 @@ public final class PeerProbes implements Freshness {
         return peers.keySet().stream().anyMatch(peerId -> isAwaited(peerId, lastBlockMillis));
     }
 
-    private boolean isAwaited(String peerId, long timeMillis) {
+    boolean isAwaited(String peerId, long timeMillis) {
         long overdueMillis = getOverdueMillis(peerId);
         return timeMillis < overdueMillis && overdueMillis != TimerQueue.NEVER;
     }
@@ -208,6 +230,7 @@ public final class PeerProbes implements Freshness {
                 .setAnswerSequence(peer.row.getAnswerSequence())
                 .setAnswerHeight(peer.row.getAnswerHeight())
                 .setOverdue(isOverdue)
+                .setLate(peer.isLate(log.getTimeMillis()))
                 .build();
     }
 
@@ -217,6 +240,7 @@ public final class PeerProbes implements Freshness {
                         .clone()
                         .addAllUnansweredMillis(peer.unansweredMillis)
                         .addAllWaitStartMillis(peer.waitStartMillis)
+                        .addAllRefreshes(refresher.toRows(peer.row.getPeerId()))
                         .build())
                 .toList();
     }

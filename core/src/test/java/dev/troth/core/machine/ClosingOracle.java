@@ -139,8 +139,9 @@ final class ClosingOracle {
         } else if (event.hasGraceElapsed()) {
             assertThat(block.timeMillis())
                     .as(describeCheck("FULL_GRACE", block))
-                    .isGreaterThanOrEqualTo(
-                            Math.min(attemptStartMillis + terms.getGraceMillis(), getCutoffMillis(attemptStartMillis)));
+                    .isGreaterThanOrEqualTo(Math.min(
+                            attemptStartMillis + terms.getGraceMillis(),
+                            getCutoffMillis(attemptStartMillis, deliveryLimitMillis)));
             isGraceElapsed = true;
         } else if (event.hasReadinessChanged() || event.hasParked()) {
             readyMillis = event.getReadinessChanged().getReady() ? block.timeMillis() : 0;
@@ -209,10 +210,10 @@ final class ClosingOracle {
                             search.filterByOwner(active, id -> !block.mayBeOverdue(id)), id -> getClaim(id).expectedKw))
                     .as(describeCheck("JUSTIFIED_PARKING", block))
                     .isEmpty();
-        } else if (isGraceElapsed || block.timeMillis() >= getCutoffMillis(attemptStartMillis)) {
+        } else if (isGraceElapsed || block.timeMillis() >= getCutoffMillis(attemptStartMillis, deliveryLimitMillis)) {
             BitSet fresh = filterFresh(active, block);
             boolean mayAwaitAnswers = block.timeMillis() >= deliveryLimitMillis - ACTIVATION_MARGIN_MILLIS
-                    || (terms.getCapKw() != 0 && block.timeMillis() < getCutoffMillis(readyMillis));
+                    || (terms.getCapKw() != 0 && block.timeMillis() < getCutoffMillis(readyMillis, limitMillis));
             if (fresh.equals(active) || !mayAwaitAnswers) {
                 assertThat(search.findWitness(fresh, this::getGrantedKw))
                         .as(describeCheck("PROMPT_DECISION", block))
@@ -313,7 +314,7 @@ final class ClosingOracle {
                         || block.isFresh(id, readyMillis == 0 ? block.timeMillis() : readyMillis));
     }
 
-    private long getCutoffMillis(long startMillis) {
+    private static long getCutoffMillis(long startMillis, long limitMillis) {
         return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, 2_000);
     }
 

@@ -173,7 +173,7 @@ class ClosingTest extends Scenario {
         openRoundWithSilentSharedPledge();
         federation.runUntil(DEADLINE + 1_100);
         federation.executeCommands("home", ADMIN, List.of());
-        federation.delayTimers("home", DEADLINE + 2_001);
+        federation.pause("home", DEADLINE + 2_001);
         federation.runUntil(DEADLINE + 2_000);
         federation.getOrganization("home").leaderTerm++;
         federation.executeCommands("home", ADMIN, List.of());
@@ -374,8 +374,7 @@ class ClosingTest extends Scenario {
     }
 
     @Test
-    void doesNotPrecommitARoundThatCanExpire() {
-        assumeFalse(usesGrants());
+    void expiresAtDecideByWhileItAwaitsASharedPledge() {
         openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
 
         federation.runUntil(DEADLINE + 1_200);
@@ -397,17 +396,6 @@ class ClosingTest extends Scenario {
 
         assertThat(getRound("home:second").getAbortReason()).isEqualTo(ABORT_REASON_CANCELLED);
         assertThat(getRound("home:third").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-    }
-
-    @Test
-    void stopsWaitingForAnUnneededGrantBeforeDecideBy() {
-        assumeTrue(usesGrants());
-        openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
-
-        federation.runUntil(DEADLINE + 1_200);
-
-        assertThat(getPledge("west:second").getEffectIssued()).isTrue();
-        assertThat(getPledge("east:second").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
     }
 
     @Test

@@ -24,7 +24,11 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Injects one fault before each block of a small round, and compares the newest rules with version 3. It runs a sample of the
@@ -32,13 +36,17 @@ import org.junit.jupiter.api.Test;
  */
 class FaultSweepTest {
     private static final int STRIDE = Integer.getInteger("troth.core.sweepStride", 47);
+
+    /** Two of east's round trips. An answer that is later than this makes its owner stale. */
+    private static final long MAX_DETECTION_MILLIS = 120;
+
     private static final List<Timing> TIMINGS = List.of(
             new Timing(10_000, 20_000, 0),
             new Timing(0, 12_000, 0),
             new Timing(0, 15_000, 470),
             new Timing(10_000, 20_000, 1_470));
 
-    private enum Topology {
+    enum Topology {
         FIRM,
         SHARED,
         MUTUAL,
@@ -98,19 +106,17 @@ class FaultSweepTest {
 
     private record Comparison(
             Case input, Result version3, Result newest, long version3DecisionMillis, long newestDecisionMillis) {
-        /**
-         * No protocol survives a decline that arrives after its decision, or a lasting outage that begins while its outcome is
-         * in flight. Versions that decide at different times are exposed at different times.
-         */
-        boolean isCausedByDecisionTime() {
+        /** Returns whether the home could have learned of the fault before it decided, or delivered the outcome after it. */
+        boolean isAvoidablyHalfExecuted() {
             Fault fault = input.fault();
             long westOneWayMillis = 30 + input.timing().westDelayMillis();
             long oneWayMillis = fault.organizationId().equals("west") ? westOneWayMillis : 30;
-            boolean losesOutcome = fault.endMillis() >= input.timing().windowEndMillis()
-                    && fault.startMillis() - westOneWayMillis < newestDecisionMillis;
-            return newestDecisionMillis != version3DecisionMillis
-                    && (fault.kind() == FaultKind.DECLINE || losesOutcome)
-                    && fault.startMillis() >= newestDecisionMillis - oneWayMillis;
+            long leadMillis = newestDecisionMillis - fault.startMillis();
+            return newest.isHalfExecuted()
+                    && (fault.kind() == FaultKind.DECLINE
+                            ? leadMillis > oneWayMillis
+                            : leadMillis > MAX_DETECTION_MILLIS
+                                    || fault.endMillis() < input.timing().windowEndMillis());
         }
 
         boolean isNewlyHalfExecuted() {
@@ -129,6 +135,57 @@ class FaultSweepTest {
     @Test
     void reportsEveryHalfExecutionAfterTheLossOfAMessageInFlight() {
         checkCases(listCases(FaultSweepTest::listSenderPartitions));
+    }
+
+    /** An earlier decision moves the instants at which an outage half-executes a round, and must not add to them. */
+    @ParameterizedTest
+    @MethodSource("streamExposureCases")
+    void isExposedToLastingOutagesNoLongerThanVersion3(Topology topology, Timing timing, FaultKind kind) {
+        long version3Millis = measureExposureMillis(Rules.VERSION_3, topology, timing, kind);
+        long newestMillis = measureExposureMillis(Rules.NEWEST, topology, timing, kind);
+        System.out.printf(
+                "Exposure of %s to %s at %s: %d -> %d ms%n", topology, kind, timing, version3Millis, newestMillis);
+
+        assertThat(newestMillis).isBetween(1L, version3Millis);
+    }
+
+    static Stream<Arguments> streamExposureCases() {
+        if (STRIDE > 1) {
+            return Stream.of(Arguments.of(Topology.FIRM, TIMINGS.get(2), FaultKind.PARTITION));
+        }
+        return Stream.of(Topology.values())
+                .flatMap(topology -> TIMINGS.stream()
+                        .flatMap(timing -> Stream.of(FaultKind.PARTITION, FaultKind.PAUSE)
+                                .map(kind -> Arguments.of(topology, timing, kind))));
+    }
+
+    /**
+     * Returns for how long, summed over the organizations, the start of a lasting outage half-executes the round. The result
+     * is exact, because all starts between two consecutive blocks of the federation are equivalent.
+     */
+    private static long measureExposureMillis(Rules rules, Topology topology, Timing timing, FaultKind kind) {
+        Map<String, List<Long>> offsetsById = listBlockOffsets(rules, topology, timing);
+        List<Long> offsets = offsetsById.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+        return IntStream.range(1, offsets.size())
+                .parallel()
+                .mapToLong(index -> (offsets.get(index) - offsets.get(index - 1))
+                        * offsetsById.keySet().stream()
+                                .map(id -> new Fault(kind, id, offsets.get(index) - 1, HOUR))
+                                .filter(fault -> topology.createRun(rules, timing)
+                                        .runWithFault(fault)
+                                        .isHalfExecuted())
+                                .count())
+                .sum();
+    }
+
+    private static Map<String, List<Long>> listBlockOffsets(Rules rules, Topology topology, Timing timing) {
+        return topology.createRun(rules, timing)
+                .listOffsets(organization ->
+                        ProbeOracle.listBlockStates(organization).stream().map(ProbeOracle.BlockState::timeMillis));
     }
 
     @Test
@@ -157,8 +214,16 @@ class FaultSweepTest {
                         run -> run.version3() + " -> " + run.newest(), TreeMap::new, Collectors.counting()));
         System.out.println("Runs by result in version 3 and in the newest version: " + counts);
         assertThat(comparisons).extracting(Comparison::version3).contains(Result.values());
-        assertThat(filter(comparisons, run -> run.isNewlyHalfExecuted() && !run.isCausedByDecisionTime()))
-                .as("half-executed only in the newest version")
+        assertThat(filter(comparisons, Comparison::isAvoidablyHalfExecuted))
+                .as("half-executed by a fault that the decision could detect or outlast")
+                .isEmpty();
+        assertThat(filter(
+                        comparisons,
+                        run -> run.isNewlyHalfExecuted() && run.newestDecisionMillis() >= run.version3DecisionMillis()))
+                .as("half-executed only in the newest version, which decided no earlier")
+                .isEmpty();
+        assertThat(filter(comparisons, run -> run.version3() == Result.DELIVERED && run.newest() == Result.NO_EFFECT))
+                .as("delivered only in version 3")
                 .isEmpty();
         assertThat(filter(comparisons, run -> run.newest() == Result.UNREPORTED))
                 .as("without a warning or a notice")
@@ -175,9 +240,7 @@ class FaultSweepTest {
     private static List<Fault> listFaults(Topology topology, Timing timing) {
         Map<String, Set<Long>> offsetsById = new TreeMap<>();
         for (Rules rules : List.of(Rules.VERSION_3, Rules.NEWEST)) {
-            topology.createRun(rules, timing)
-                    .listOffsets(organization ->
-                            ProbeOracle.listBlockStates(organization).stream().map(ProbeOracle.BlockState::timeMillis))
+            listBlockOffsets(rules, topology, timing)
                     .forEach((id, offsets) -> offsetsById
                             .computeIfAbsent(id, _ -> new TreeSet<>())
                             .addAll(offsets));

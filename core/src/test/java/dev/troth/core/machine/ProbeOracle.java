@@ -20,7 +20,7 @@ final class ProbeOracle {
     private static final long INITIAL_ROUND_TRIP_MILLIS = 500;
 
     /** {@code unansweredMillis} is the time of the oldest unanswered probe, or {@code Long.MAX_VALUE}. */
-    record PeerState(long answeredMillis, long unansweredMillis, long roundTripMillis) {}
+    record PeerState(long answeredMillis, long arrivalMillis, long unansweredMillis, long roundTripMillis) {}
 
     /** The probes of {@code homeId} after one of its blocks. */
     record BlockState(String homeId, long height, long timeMillis, Map<String, PeerState> peers) {
@@ -29,6 +29,8 @@ final class ProbeOracle {
             return peer == null
                     ? organizationId.equals(homeId)
                     : peer.answeredMillis() >= readyMillis - Math.max(100, 2 * peer.roundTripMillis())
+                            && timeMillis - Math.max(peer.arrivalMillis(), peer.unansweredMillis())
+                                    <= Math.max(100, 2 * peer.roundTripMillis())
                             && timeMillis - peer.answeredMillis() <= peer.roundTripMillis() + TOLERANCE_MILLIS;
         }
 
@@ -42,6 +44,7 @@ final class ProbeOracle {
     private static final class Peer {
         final TreeSet<Long> unansweredMillis = new TreeSet<>(List.of(Long.MAX_VALUE));
         long answeredMillis;
+        long arrivalMillis;
         long lastRoundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long previousRoundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
         long roundTripEndMillis;
@@ -49,6 +52,7 @@ final class ProbeOracle {
         void recordAnswer(long requestMillis, long timeMillis) {
             unansweredMillis.remove(requestMillis);
             answeredMillis = requestMillis;
+            arrivalMillis = timeMillis;
             if (requestMillis >= roundTripEndMillis) {
                 previousRoundTripMillis = lastRoundTripMillis;
                 lastRoundTripMillis = Long.MAX_VALUE;
@@ -59,7 +63,10 @@ final class ProbeOracle {
 
         PeerState getState() {
             return new PeerState(
-                    answeredMillis, unansweredMillis.first(), Math.min(lastRoundTripMillis, previousRoundTripMillis));
+                    answeredMillis,
+                    arrivalMillis,
+                    unansweredMillis.first(),
+                    Math.min(lastRoundTripMillis, previousRoundTripMillis));
         }
     }
 

@@ -64,13 +64,12 @@ class WindowEndTest extends Scenario {
     }
 
     @Test
-    void cappedRoundWaitsForASharedPledgeBeforeDecideBy() throws VerificationException {
+    void cappedRoundWaitsForASharedPledgeUntilDecideBy() throws VerificationException {
         putResources(80, "home:plant", "east:plant");
         openRound(ROUND, createRoundTerms(40).setCapKw(80).setDecideByMillis(DEADLINE + 2_000));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createShared("east:plant", 40));
-        // Version 4 waits for half of the time, so that a silent owner cannot make the round expire.
-        federation.pause("east", DEADLINE + (usesGrants() ? 900 : 1_500));
+        federation.pause("east", DEADLINE + 1_500);
         federation.runUntil(END);
 
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(80);
