@@ -38,7 +38,8 @@ The cost: at the limit of 100,000 requests on one resource, its passes are 1 s a
   Counting only live pledges is unsafe, because a withdrawn pledge's grant can be committed to a later one. So a put ignores only the declined part that no
   live sibling can use. If it then overdraws the resource, that claim admits no new pledge.
 - **Overdrawn resources.** After such a put, the formulas gave a healthy sibling `attainable_kw` 0 and a recall that no rival needed. Every reported amount
-  is now at least the grant, and a recall needs an earlier claim that lacks its share.
+  is now at least the grant, and a recall needs an earlier claim that lacks its share. The oracle exempted `keep_kw` there. Without the exemption, seed 185 showed a recall
+  for a claim that the same pass had served, so the pass now computes the shares again.
 - **Pruning.** A grant whose pledges are all declined can still consume capacity, so it retains the commitments that it overlaps.
 - **A first request that crosses the decline of the last pledge** finds no claim. At first it got no report, since the decline answers it. But an early
   request can be followed by a new pledge of the same kW. If the home gets both in one block, its request is unchanged, and the round waited until it expired.

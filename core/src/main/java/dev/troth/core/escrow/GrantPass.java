@@ -101,7 +101,10 @@ final class GrantPass {
     boolean run(long reportLimit, BiConsumer<Grant, GrantReport> recorder) {
         computeEstimates();
         computeShares();
-        raiseGrants();
+        // A claim that has just got its share demands no recall any longer.
+        while (raiseGrants() && claims.stream().anyMatch(claim -> claim.shareKw < claim.grantedKw)) {
+            computeShares();
+        }
         claims.forEach(claim -> enterKw(claim, claim.grant.getGrantedKw()));
 
         GrantRivals rivals = new GrantRivals(resource);
@@ -177,14 +180,19 @@ final class GrantPass {
         addLockRequests(-1);
     }
 
-    private void raiseGrants() {
+    /** Returns whether a grant rose. */
+    private boolean raiseGrants() {
+        boolean hasRisen = false;
         claims.forEach(claim -> enterKw(claim, claim.grantedKw));
         for (Claim claim : claims) {
+            long previousKw = claim.grantedKw;
             if (claim.shareKw > claim.grantedKw) {
                 claim.grantedKw = claim.normalizeKw(Math.min(claim.shareKw, getFreeKw(claim)));
                 enterKw(claim, claim.grantedKw);
             }
+            hasRisen |= claim.grantedKw > previousKw;
         }
+        return hasRisen;
     }
 
     private static GrantReport createReport(Claim claim) {

@@ -144,7 +144,7 @@ final class GrantOracle {
                         .thenComparing(grant -> grant.roundId))
                 .toList();
         byPriority.forEach(grant -> grant.shareKw = grant.request.getIntendedKw());
-        boolean isOverdrawn = false;
+        List<Load> demands = new ArrayList<>(resource.listLoads(pledge -> pledge.getDemandedKw() - pledge.getUsedKw()));
         for (GrantModel grant : byPriority) {
             grant.requestedKw =
                     timeMillis < grant.untilMillis && !grant.isRecallOverdue ? grant.requestedKw : grant.grantedKw;
@@ -153,18 +153,22 @@ final class GrantOracle {
                     PledgeModel::getDemandedKw,
                     other -> other.isRecallOverdue ? other.grantedKw : other.shareKw);
             grant.shareKw = Math.clamp(grant.availableKw, 0, Math.min(grant.requestedKw, getExpectedKw(grant)));
-            isOverdrawn |= getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw) < grant.grantedKw;
+            if (grant.shareKw > grant.grantedKw) {
+                demands.add(new Load(grant.terms.getWindow(), grant.shareKw - grant.grantedKw));
+            } else if (demands.stream().noneMatch(demand -> competesWith(grant, demand))) {
+                grant.shareKw = grant.grantedKw;
+            }
         }
         for (GrantModel grant : byPriority) {
-            GrantReport.Builder expected = createReport(grant);
-            if (isOverdrawn) {
-                // Limits below declined commitments leave no shares to divide.
-                expected.setKeepKw(grant.report.getKeepKw());
-            }
             assertThat(grant.report)
                     .as("last report of %s to %s at time_millis=%d", resourceId, grant.roundId, timeMillis)
-                    .isEqualTo(expected.build());
+                    .isEqualTo(createReport(grant).build());
         }
+    }
+
+    private boolean competesWith(GrantModel grant, Load load) {
+        return load.kw() > 0
+                && resource.getFreeKw(grant.terms.getWindow(), List.of(new Load(load.window(), Integer.MAX_VALUE))) < 0;
     }
 
     private void applyTimeouts(long timeMillis) {

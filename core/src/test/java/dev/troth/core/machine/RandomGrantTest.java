@@ -122,6 +122,11 @@ class RandomGrantTest {
     }
 
     @Test
+    void recallsNothingFromAnOverdrawnWindowForAClaimThatHasItsShare() {
+        new Workload(185).runAndCheck();
+    }
+
+    @Test
     void followsTheGrantRulesWhateverHomesSend() {
         List<EscrowEvent> events = new ArrayList<>();
         for (long seed = 0; seed < SEED_COUNT; seed++) {
