@@ -84,6 +84,7 @@ Only a protocol that waits for version 3's 12 s passes the comparison.
 - A run that is half-executed only in version 4 was decided earlier there. No run delivers in version 3 and has no effect in version 4.
 - Whatever version 3 does, a half-execution needs a decline that could not arrive before the decision, or a lasting outage from at most 120 ms before it.
 - For each round, link and kind of outage, the exposed instants add up to no more than version 3's. The sum is over the organizations, because under a cap the versions can call different plants.
+  For two plants it is 60 ms in both versions at a 60 ms round trip. It falls from 1,940 to 1,090 ms at 1 s, and from 5,940 to 3,060 ms at 3 s.
 
 ## A pause of the home made a healthy owner overdue
 

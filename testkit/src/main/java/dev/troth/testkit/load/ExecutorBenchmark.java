@@ -68,13 +68,17 @@ public final class ExecutorBenchmark {
                 Duration.ZERO,
                 Boolean.getBoolean("grid"),
                 1);
+        Duration blockInterval = Duration.ofMillis(Integer.getInteger("block-millis", 10));
+        int passCount = Integer.getInteger("passes", 3);
+        Integer alignedRoundCount = Integer.getInteger("aligned-rounds");
+        if (alignedRoundCount != null) {
+            DeadlineBenchmark.runPasses(traffic, alignedRoundCount, blockInterval, passCount);
+            return;
+        }
         ExecutorBenchmark benchmark = new ExecutorBenchmark(
-                Path.of(arguments[0]),
-                traffic,
-                Duration.ofSeconds(Integer.getInteger("seconds", 4)),
-                Duration.ofMillis(Integer.getInteger("block-millis", 10)));
+                Path.of(arguments[0]), traffic, Duration.ofSeconds(Integer.getInteger("seconds", 4)), blockInterval);
         benchmark.printLastHeaderHash();
-        for (int pass = 1; pass <= Integer.getInteger("passes", 3); pass++) {
+        for (int pass = 1; pass <= passCount; pass++) {
             benchmark.runPass(pass);
         }
     }

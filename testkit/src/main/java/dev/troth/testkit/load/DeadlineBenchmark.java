@@ -1,0 +1,110 @@
+package dev.troth.testkit.load;
+
+import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.Checkpoint;
+import dev.troth.core.block.ExecutedBlock;
+import dev.troth.core.block.PreparedBlock;
+import dev.troth.core.block.SealedBlock;
+import dev.troth.core.store.MemoryStateStore;
+import dev.troth.testkit.load.RecordedOrganization.RecordedBlock;
+import dev.troth.testkit.workload.Traffic;
+import dev.troth.testkit.workload.Workload;
+import dev.troth.testkit.workload.Workloads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Replays the busiest organization's blocks of the aligned workload, and prints their cost around the common deadline. */
+final class DeadlineBenchmark {
+    private static final int PRELOAD_PLEDGES_PER_SECOND = 100_000;
+    private static final Duration MEASURED_DURATION = Duration.ofSeconds(4);
+
+    private final List<RecordedBlock> blocks;
+    private final long deadlineMillis;
+    private final MemoryStateStore store = new MemoryStateStore();
+    private final BlockExecutor executor = BlockExecutor.load(store);
+    private int height;
+    private long storedHeight;
+
+    private DeadlineBenchmark(List<RecordedBlock> blocks, long deadlineMillis) {
+        this.blocks = blocks;
+        this.deadlineMillis = deadlineMillis;
+    }
+
+    static void runPasses(Traffic traffic, int roundCount, Duration blockInterval, int passCount) {
+        Workload workload = Workloads.createAligned(traffic, MEASURED_DURATION, roundCount, PRELOAD_PLEDGES_PER_SECOND);
+        List<String> organizationIds = traffic.organizationIds();
+        TrafficRecorder.Recording recording = TrafficRecorder.recordWorkload(
+                workload,
+                organizationIds,
+                Stream.generate(MemoryStateStore::new)
+                        .limit(organizationIds.size())
+                        .toList(),
+                blockInterval);
+        long deadlineMillis = recording.startMillis()
+                + TimeUnit.NANOSECONDS.toMillis(workload.rounds().getLast().deadlineNanos());
+        for (int pass = 1; pass <= passCount; pass++) {
+            System.out.println("pass " + pass + ", per aligned round of the federation:");
+            var benchmark = new DeadlineBenchmark(recording.blocks(), deadlineMillis);
+            benchmark.executeUntil(-1_100, roundCount);
+            System.out.println(benchmark.executeBeforeDeadline(roundCount));
+            System.out.println(benchmark.executeAtDeadline(roundCount));
+            System.out.println(benchmark.executeUntil(2_000, roundCount));
+        }
+    }
+
+    // These two name their interval in a profile.
+    private String executeBeforeDeadline(int roundCount) {
+        return executeUntil(0, roundCount);
+    }
+
+    private String executeAtDeadline(int roundCount) {
+        return executeUntil(300, roundCount);
+    }
+
+    /** Executes the blocks before {@code offsetMillis} from the deadline, and describes their cost. */
+    private String executeUntil(long offsetMillis, int roundCount) {
+        StageCosts costs = new StageCosts();
+        long inputBytes = 0;
+        long eventCount = 0;
+        long effectCount = 0;
+        long messageCount = 0;
+        while (height < blocks.size() && blocks.get(height).timeMillis() < deadlineMillis + offsetMillis) {
+            RecordedBlock block = blocks.get(height++);
+            var output = executeBlock(block, costs).getOutput();
+            inputBytes += block.bytes().size();
+            eventCount += output.events().getCount();
+            effectCount += output.effects().size();
+            messageCount += output.outgoing().stream()
+                    .mapToLong(batch -> batch.messages().size())
+                    .sum();
+        }
+        return String.format(
+                Locale.ROOT,
+                "  until %+5d ms: %s; in all %d KiB of input, %d events, %d effects, %d messages sent",
+                offsetMillis,
+                costs.formatPerUnit(roundCount),
+                inputBytes >> 10,
+                eventCount,
+                effectCount,
+                messageCount);
+    }
+
+    private SealedBlock executeBlock(RecordedBlock block, StageCosts costs) {
+        PreparedBlock prepared =
+                costs.measureStage("prepare", () -> executor.prepare(height, block.bytes(), storedHeight));
+        ExecutedBlock executed = costs.measureStage("fold", () -> executor.execute(prepared));
+        SealedBlock sealed = costs.measureStage("seal", () -> executor.seal(executed));
+        if (!sealed.getHeaderBytes().equals(block.certificate().getHeader())) {
+            throw new IllegalStateException("the header at height=" + height + " differs from the recorded one");
+        }
+        Checkpoint checkpoint = sealed.getCheckpoint();
+        if (checkpoint != null) {
+            store.write(costs.measureStage("rows", checkpoint::getRows));
+            storedHeight = checkpoint.getHeight();
+        }
+        return sealed;
+    }
+}
