@@ -125,6 +125,13 @@ class Client:
         with _report_failure_as_unknown():
             return self._verify_round(round_id, response)
 
+    def end_round(self, round_id: str, reason: str, at: str | None = None) -> Round:
+        """Stands a finalized round down at the RFC 3339 time `at`, or now. Repeating the call is safe."""
+        target = _build_target("rounds", round_id, "end")
+        response = self._send_request(Request("POST", target, "id", {"reason": reason, "at": at}))
+        with _report_failure_as_unknown():
+            return self._verify_round(round_id, response)
+
     def get_round(self, round_id: str, wait: float = 0, after: str = "") -> Round:
         """Returns the round with one page of its pledges, after waiting up to `wait` seconds for its outcome."""
         response = self._send_request(Request("GET", _build_target("rounds", round_id, after=after), "id"), wait)

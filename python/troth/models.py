@@ -10,6 +10,7 @@ Escrow = Literal["FIRM", "SHARED"]
 EffectResponse = Literal["ACKNOWLEDGED", "DECLINED"]
 Role = Literal["ADMIN", "OPERATOR", "AGENT", "AUDITOR"]
 Receipt = dict[str, Any]
+DeclineCause = Literal["STAND_DOWN", "UNACKNOWLEDGED"]
 
 
 class Window(TypedDict):
@@ -108,6 +109,7 @@ class PledgeTerms(TypedDict):
     replaces: NotRequired[str]
     min_kw: NotRequired[int]
     price_per_mwh: NotRequired[int]
+    standby: NotRequired[bool]
 
 
 class Refusal(TypedDict):
@@ -134,6 +136,7 @@ class Pledge(PledgeTerms, total=False):
         "ROUND_ABORTED",
         "SURPLUS",
         "DECLINED",
+        "STANDBY",
     ]
     committed_kw: int
     deferred: bool
@@ -143,7 +146,9 @@ class Pledge(PledgeTerms, total=False):
     condition_lost: bool
     effect_issued: bool
     other_product: bool
-    product: str
+    called: bool
+    decline_cause: DeclineCause
+    decline_reason: str
     late: bool
     receipt: Receipt
 
@@ -158,6 +163,21 @@ class RoundTerms(TypedDict, total=False):
     decide_by: str
     confirm_firm_pledges: bool
     cap_kw: int
+    standby_kw: int
+    required_kw: int
+    acknowledge_within: str
+    max_kw: int
+    max_price_per_mwh: int
+    zones: list[str]
+
+
+class StandDown(TypedDict):
+    """`ended_by` is absent if too little of `required_kw` remained."""
+
+    at: str
+    ordered_at: str
+    ended_by: NotRequired[str]
+    reason: str
 
 
 class Round(RoundTerms, total=False):
@@ -180,6 +200,13 @@ class Round(RoundTerms, total=False):
     assured_kw: int
     unconfirmed_organizations: list[str]
     home_unreachable: bool
+    stand_down: StandDown
+    stand_down_unconfirmed: list[str]
+    available_standby_kw: int
+    called_kw: int
+    opened_by: str
+    cancelled_by: str
+    smallest_selection_kw: int
     pledged_by: str
     pledges_filtered: bool
     receipt_withheld: bool
@@ -233,6 +260,8 @@ class EffectNotice(TypedDict):
     issued: bool
     remaining_kw: int
     target_kw: int
+    cause: NotRequired[DeclineCause]
+    decline_reason: NotRequired[str]
 
 
 class EffectWarning(TypedDict):

@@ -81,6 +81,7 @@ def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:
         "replaces": terms.get("replaces") or "",
         "min_kw": 0 if min_kw == terms["kw"] else min_kw,
         "price_per_mwh": terms.get("price_per_mwh") or 0,
+        "standby": bool(terms.get("standby")),
     }
 
 
@@ -120,6 +121,7 @@ def _decode_terms(terms: WireMessage) -> dict[str, Any]:
         "replaces": terms.get_string(5),
         "min_kw": terms.get_uint(6),
         "price_per_mwh": terms.get_sint(7),
+        "standby": terms.get_uint(8) != 0,
     }
 
 

@@ -16,6 +16,7 @@ import static dev.troth.checker.Check.WARNINGS;
 
 import dev.troth.proto.Disposition;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.StandDown;
 import dev.troth.proto.Vote;
 import dev.troth.proto.Warning;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -67,7 +69,8 @@ final class AgreementChecker {
         checkWarnings(round);
         checkOwnLosses(round);
         checkOwnDeclines(round);
-        if (!isDue(round)) {
+        checkStandDownArrived(round);
+        if (!isDue(round) || (!round.settled && round.contingencies.mayDelaySettlement(settledByMillis))) {
             return;
         }
         if (!round.settled) {
@@ -141,7 +144,7 @@ final class AgreementChecker {
                         lastHeight,
                         height -> round.getSolver()
                                 .restrictToOwner(ownerId)
-                                .solveCalled(other -> !other.organizationId.equals(ownerId)
+                                .solveCallable(other -> !other.organizationId.equals(ownerId)
                                         || declineHeights.getOrDefault(other, Long.MAX_VALUE) > height));
                 if (!holding.get(pledge.number - 1)) {
                     violations.add(
@@ -150,6 +153,19 @@ final class AgreementChecker {
             }
         });
         round.releaseSolver();
+    }
+
+    private void checkStandDownArrived(RoundModel round) {
+        StandDown order = round.contingencies.standDown;
+        if (order == null || order.getOrderedAtMillis() > settledByMillis) {
+            return;
+        }
+        for (String organizationId : round.audience) {
+            Participation participation = federation.findParticipation(organizationId, round.id);
+            if (participation != null && !order.equals(participation.standDown)) {
+                violations.add(Check.STAND_DOWN, "%s has not logged the stand-down of %s", organizationId, round.id);
+            }
+        }
     }
 
     private void checkNoticesArrived(RoundModel round) {
@@ -233,7 +249,8 @@ final class AgreementChecker {
         }
         boolean takesReport = pledge.withdrawn ? round.version.includesVersion3() : round.version.includesVersion2();
         boolean reportIsDue = takesReport && local.cancelledAtMillis <= settledByMillis;
-        if (pledge.cancelled ? !local.isCancelled() : local.isCancelled() && reportIsDue) {
+        boolean awaitsTimeout = pledge.timedOut && round.contingencies.changeMillis > settledByMillis;
+        if (pledge.cancelled ? !local.isCancelled() && !awaitsTimeout : local.isCancelled() && reportIsDue) {
             violations.add(DECLINES, "only one of its home and its owner has %s as declined", pledge.getId());
         }
     }
@@ -286,10 +303,22 @@ final class AgreementChecker {
         if (local.status == PledgeStatus.PLEDGE_STATUS_WITHDRAWN && !pledge.withdrawn) {
             violations.add(CORRECT_ANSWERS, "%s was released, but its home did not withdraw it", pledge.getId());
         }
-        if (local.isResolved()) {
+        RoundModel round = Objects.requireNonNull(federation.findRound(local.roundId));
+        boolean awaitsCall = pledge.retained
+                && local.disposition == Disposition.DISPOSITION_STANDBY
+                && round.contingencies.changeMillis > settledByMillis;
+        if (local.isResolved() && !awaitsCall) {
             checkResolution(local, pledge);
         }
         Participation participation = federation.findParticipation(organizationId, local.roundId);
+        if (participation != null) {
+            AutomaticDeclines.checkDeclinedBy(
+                    participation,
+                    local,
+                    Objects.requireNonNull(federation.organizations().get(organizationId)).blockTimesMillis,
+                    settledByMillis,
+                    violations);
+        }
         if (participation != null
                 && participation.outcome != null
                 && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {

@@ -168,6 +168,9 @@ final class BlockContext {
         return switch (message.getKindCase()) {
             case RELEASE_LOCKS -> message.getReleaseLocks().getNumbersList();
             case PRECOMMIT -> message.getPrecommit().getNumbersList();
+            case STANDBY_CALL -> message.getStandbyCall().getNumbersList();
+            case STANDBY_RELEASE -> message.getStandbyRelease().getNumbersList();
+            case ACKNOWLEDGEMENT_TIMEOUT -> message.getAcknowledgementTimeout().getNumbersList();
             case ACTIVATE -> message.getActivate().getNumbersList();
             default -> List.of();
         };

@@ -54,6 +54,12 @@ public enum Check {
     /** Each effect that is not acknowledged in time causes an exact warning, which reaches every owner and its feed. */
     WARNINGS,
 
+    /** A round retains, calls and releases standby pledges in merit order, exactly when it needs to. */
+    STANDBY,
+    /** Effects are cancelled for a stand-down or a missing acknowledgement exactly when that is due. */
+    STAND_DOWN,
+    /** No decision, call or acceptance breaks {@code max_kw}, {@code max_price_per_mwh} or {@code zones}. */
+    HARD_LIMITS,
     /** The hashes of a round's terms, events and outcome are the true ones. */
     CERTIFIED_TERMS,
     /** A round has one rules version, which each block that executes it includes. */

@@ -250,8 +250,13 @@ final class ClosingModel {
             return;
         }
         WitnessSearch search = createSearch(claim -> claim.expectedKw);
-        Predicate<BitSet> meetsTarget =
-                round.getSolver().matchTarget(pledge -> !graceElapsed || !isOverdue(pledge.organizationId));
+        Predicate<HomePledge> canCarry = pledge -> !graceElapsed || !isOverdue(pledge.organizationId);
+        Predicate<BitSet> meetsTarget = round.getSolver()
+                .matchTarget(canCarry)
+                .and(members -> round.terms.getMaxKw() == 0
+                        || round.getSolver()
+                                .fitsMaximum(round.getSolver()
+                                        .select(canCarry.and(pledge -> members.get(pledge.number - 1)))));
         if (round.pledges.size() <= MAX_COMPLETE_SEARCH_PLEDGE_COUNT
                 ? search.findsSuperset(new BitSet(), meetsTarget)
                 : meetsTarget.test(search.solveUncontested())) {

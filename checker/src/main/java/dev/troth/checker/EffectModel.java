@@ -16,6 +16,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Notice;
@@ -66,6 +67,7 @@ final class EffectModel {
         pledge.checkedEffectHeight = block.getVersion().includesVersion3() ? block.getHeight() : 0;
         pledge.effectLate = effect.getLate();
         pledge.effectHeight = block.getHeight();
+        pledge.effectMillis = block.getTimeMillis();
         boolean late = block.getTimeMillis() > pledge.window.getStartMillis();
         if (!pledge.isCommitted() || effect.getKw() != pledge.committedKw || effect.getLate() != late) {
             violations.add(
@@ -88,6 +90,12 @@ final class EffectModel {
             violations.add(EXPIRY, "the effect of %s was issued after its window had ended", pledgeId);
         }
         Participation round = participations.get(pledge.roundId);
+        if (round != null && block.getTimeMillis() >= round.standDownMillis) {
+            violations.add(Check.STAND_DOWN, "the effect of %s was issued after its round had stood down", pledgeId);
+        }
+        if (round != null && pledge.retained) {
+            round.updateWarningReasons(block.getHeight());
+        }
         if (round != null && round.missesTarget()) {
             changedRounds.add(round);
         }
@@ -168,6 +176,10 @@ final class EffectModel {
         changedRounds.add(round);
         Set<Integer> lostNumbers = new HashSet<>(notice.getLostNumbersList());
         for (LocalPledge pledge : round.committed) {
+            if (round.terms.getStandbyKw() != 0 && notice.getRemainingKw() < round.terms.getTargetKw()) {
+                // A later Notice of this block may restore the target.
+                pledge.addNotice(NOTICE_REASON_TARGET_LOST, LocalPledge.OPTIONAL_HEIGHT);
+            }
             if (lostNumbers.contains(pledge.number)) {
                 pledge.lostHeight = height;
                 // A block executes its messages first, so this Notice caused the event.
@@ -197,7 +209,7 @@ final class EffectModel {
     private boolean canDeclineUnissued(LocalPledge pledge, BlockContext block) {
         Participation round = participations.get(pledge.roundId);
         if (round == null || round.outcome != null) {
-            return pledge.isCommitted();
+            return pledge.isCommitted() || pledge.disposition == Disposition.DISPOSITION_STANDBY;
         }
         boolean isPending = pledge.status == PLEDGE_STATUS_PENDING || pledge.changePending;
         return round.version.includesVersion2()

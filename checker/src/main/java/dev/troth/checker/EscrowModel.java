@@ -16,6 +16,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
@@ -150,10 +151,21 @@ final class EscrowModel {
             case WITHDRAW_ANSWERED ->
                 endChange(name, pledge, event.getWithdrawAnswered().hasRefusal());
             case LOCK_CHANGED -> applyLockChanged(name, pledge, event.getLockChanged(), block);
-            case RESOLVED -> applyResolved(name, pledge, event.getResolved(), block.getHeight());
+            case RESOLVED -> {
+                if (pledge.disposition == Disposition.DISPOSITION_STANDBY) {
+                    endStandby(name, pledge, event.getResolved(), block);
+                } else {
+                    applyResolved(name, pledge, event.getResolved(), block.getHeight());
+                }
+            }
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
             case CONDITION_LOST -> effects.applyConditionLost(pledge, block);
             case EFFECT_RESPONDED -> {
+                Participation round = participations.get(pledge.roundId);
+                if (round != null) {
+                    AutomaticDeclines.checkCause(
+                            round, pledge, event.getEffectResponded().getCause(), block, violations);
+                }
                 effects.applyResponse(
                         getId(name), pledge, event.getEffectResponded().getResponse(), block);
                 if (pledge.isCancelled()) {
@@ -317,6 +329,8 @@ final class EscrowModel {
         pledge.disposition = resolved.getDisposition();
         pledge.committedKw = resolved.getCommittedKw();
         pledge.deferred = resolved.getDetail().getDeferred();
+        pledge.retained = pledge.disposition == Disposition.DISPOSITION_STANDBY;
+        long keptKw = pledge.retained ? pledge.kw : pledge.committedKw;
         // A replacement that was declined with its predecessor claims only the kW above the predecessor's claim.
         long escrowKw =
                 pledge.isCancelled() && !pledge.shared && pledge.predecessor != null && pledge.predecessor.isCancelled()
@@ -325,9 +339,9 @@ final class EscrowModel {
         LocalClaim grant = pledge.claim;
         if (grant != null) {
             escrowKw = grant.committableKw;
-            grant.committableKw = Math.max(0, escrowKw - pledge.committedKw);
+            grant.committableKw = Math.max(0, escrowKw - keptKw);
         }
-        if (pledge.committedKw > escrowKw) {
+        if (keptKw > escrowKw) {
             violations.add(
                     NO_DOUBLE_COUNT,
                     "%s committed %d kW with %d kW in escrow",
@@ -346,15 +360,30 @@ final class EscrowModel {
         pledge.setLocked(false);
         pledge.resource.lockRequests.remove(pledge);
         if (grant != null) {
-            pledge.setClaimedKw(pledge.committedKw);
+            pledge.setClaimedKw(keptKw);
             // The grant fitted, but a put may have removed the capacity of its declined part.
             if (pledge.isCommitted() && !pledge.isCancelled() && pledge.resource.declinedClaims.contains(grant)) {
                 checkLimitsWithoutDeclined(pledge.resource, pledge.window, name);
             }
         } else if (!pledge.isCancelled()) {
-            claim(name, pledge, pledge.committedKw);
+            claim(name, pledge, keptKw);
         }
         effects.applyResolved(pledge, height);
+    }
+
+    private void endStandby(String name, LocalPledge pledge, PledgeResolved resolved, BlockContext block)
+            throws InvalidProtocolBufferException {
+        pledge.disposition = resolved.getDisposition();
+        pledge.committedKw = resolved.getCommittedKw();
+        if (!block.delivers(
+                pledge.isCommitted() ? StreamMessage.KindCase.STANDBY_CALL : StreamMessage.KindCase.STANDBY_RELEASE,
+                pledge)) {
+            violations.add(CORRECT_ANSWERS, "%s left standby without its home's message", getId(name));
+        }
+        if (!pledge.isCancelled()) {
+            claim(name, pledge, pledge.committedKw);
+        }
+        effects.applyResolved(pledge, block.getHeight());
     }
 
     /** A decline before the outcome turns a hold or a lock into a commitment, which nothing releases. */

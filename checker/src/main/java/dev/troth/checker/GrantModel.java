@@ -92,8 +92,9 @@ final class GrantModel {
             long declinedKw = ended.declinedKw();
             long freedKw = ended.claimedKw();
             for (LocalPledge pledge : claim.pledges) {
-                declinedKw -= pledge.declinedBeforeOutcome ? pledge.committedKw : 0;
-                freedKw -= pledge.committedKw;
+                long keptKw = pledge.retained ? pledge.kw : pledge.committedKw;
+                declinedKw -= pledge.declinedBeforeOutcome ? keptKw : 0;
+                freedKw -= keptKw;
             }
             checkConsumed(claim, ended.consumedKw(), Math.min(declinedKw, freedKw));
             claim.committableKw = 0;

@@ -2,7 +2,14 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.DISPOSITIONS;
 import static dev.troth.checker.Check.NO_DOUBLE_COUNT;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
+import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
 
 import dev.troth.proto.OutcomeSummary;
 import java.util.BitSet;
@@ -31,6 +38,11 @@ final class GrantSelectionChecker implements SelectionChecker {
     @Override
     public boolean justifiesShortfall(OutcomeSummary summary) {
         WitnessSearch search = closing.createSearch(claim -> claim.attainableKw);
+        if (round.terms.getMaxKw() != 0
+                && summary.getShortfallKw() == round.terms.getTargetKw()
+                && solver.conditions.getTotalKw(search.solveFitting(new BitSet())) > round.terms.getMaxKw()) {
+            return limited || !solver.fitsMaximum(search.solveUncontested());
+        }
         long reachedKw = round.terms.getTargetKw() - summary.getShortfallKw();
         return summary.getShortfallKw() > 0
                 && reachedKw >= solver.conditions.getTotalKw(search.solveUncontested())
@@ -52,7 +64,8 @@ final class GrantSelectionChecker implements SelectionChecker {
     @Override
     public Selection checkSelection(OutcomeSummary summary, long timeMillis) {
         closing.checkIsReady("finalized");
-        BitSet selected = solver.select(pledge -> pledge.isCommitted() || pledge.disposition == DISPOSITION_SURPLUS);
+        BitSet selected = solver.select(
+                pledge -> pledge.isCommitted() || pledge.disposition == DISPOSITION_SURPLUS || pledge.isCallable());
         WitnessSearch search = closing.createSearch(claim -> claim.grantedKw);
         Predicate<HomePledge> isGranted = search.matchFitting(selected);
         selected.stream()
@@ -77,7 +90,8 @@ final class GrantSelectionChecker implements SelectionChecker {
                 holding,
                 pledge -> switch (pledge.disposition) {
                     case DISPOSITION_COMMITTED -> holding.get(pledge.number - 1);
-                    case DISPOSITION_SURPLUS -> holding.get(pledge.number - 1) && round.terms.getCapKw() != 0;
+                    case DISPOSITION_SURPLUS, DISPOSITION_STANDBY ->
+                        holding.get(pledge.number - 1) && round.terms.getCapKw() != 0;
                     case DISPOSITION_CONDITION_UNMET -> !pledge.withdrawn && !holdsBeside.test(pledge.number - 1);
                     case DISPOSITION_CAPACITY_TAKEN -> !pledge.withdrawn && !isExpected.test(pledge);
                     case DISPOSITION_UNCONFIRMED ->

@@ -53,6 +53,21 @@ final class HomePledge {
     /** A notice has named the pledge. */
     boolean lost;
 
+    /** The outcome retained the pledge as standby. */
+    boolean retained;
+
+    /** When the home last sent the outcome, the call or the activation that issues the effect. */
+    long dispatchMillis;
+
+    /** A report has reached the home. */
+    boolean reported;
+
+    /** The owner was not fresh at the decision, or the home has stopped waiting for the acknowledgement. */
+    boolean silent;
+
+    /** The home has taken the silence for a decline. */
+    boolean timedOut;
+
     HomePledge(String organizationId, int number, Offer offer, String product) {
         this.organizationId = organizationId;
         this.name = offer.getName();
@@ -67,6 +82,14 @@ final class HomePledge {
 
     boolean isCommitted() {
         return disposition == Disposition.DISPOSITION_COMMITTED;
+    }
+
+    boolean isLive() {
+        return !cancelled && !lost;
+    }
+
+    boolean isCallable() {
+        return disposition == Disposition.DISPOSITION_STANDBY && !cancelled;
     }
 
     String getId() {

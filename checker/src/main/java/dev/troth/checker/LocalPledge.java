@@ -47,6 +47,10 @@ final class LocalPledge {
     LocalClaim claim;
 
     boolean declinedBeforeOutcome;
+
+    /** The outcome retained the pledge as standby. */
+    boolean retained;
+
     boolean changeRefused;
     boolean locked;
     boolean precommitted;
@@ -56,6 +60,7 @@ final class LocalPledge {
     boolean deferred;
     boolean effectIssued;
     long effectHeight;
+    long effectMillis;
     boolean effectLate;
     EffectResponse effectResponse = EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
     long cancelledAtMillis;

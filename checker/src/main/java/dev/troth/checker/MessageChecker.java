@@ -118,7 +118,7 @@ final class MessageChecker {
                     .setRequestTimeMillis(body.getProbe().getTimeMillis());
             expect(message.peerId(), StreamMessage.newBuilder().setProbeAnswer(reply));
         }
-        if (!body.hasPrepare() && !body.hasConfirm() && !body.hasActivate()) {
+        if (!body.hasPrepare() && !body.hasConfirm() && !body.hasActivate() && !body.hasStandbyCall()) {
             return;
         }
         Participation participation =
@@ -138,8 +138,9 @@ final class MessageChecker {
                     participation.roundId,
                     StreamMessage.newBuilder().setConfirmed(reply));
         } else {
-            Activated.Builder reply =
-                    Activated.newBuilder().addAllNumbers(body.getActivate().getNumbersList());
+            Activated.Builder reply = Activated.newBuilder()
+                    .addAllNumbers(body.getActivate().getNumbersList())
+                    .addAllNumbers(body.getStandbyCall().getNumbersList());
             expect(
                     message.peerId(),
                     participation.roundId,
@@ -246,7 +247,16 @@ final class MessageChecker {
 
     private static boolean isToHome(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case OFFER, WITHDRAW, VOTES, GRANT_REPORTS, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED -> true;
+            case OFFER,
+                    WITHDRAW,
+                    VOTES,
+                    GRANT_REPORTS,
+                    RECALL,
+                    APPLIED,
+                    EFFECT_REPORT,
+                    CONFIRMED,
+                    ACTIVATED,
+                    STAND_DOWN_CONFIRMED -> true;
             default -> false;
         };
     }

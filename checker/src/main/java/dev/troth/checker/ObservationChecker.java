@@ -7,12 +7,15 @@ import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.checker.Check.RULES_VERSION;
 import static dev.troth.checker.Check.WARNINGS;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_FULL;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
+import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_UNSPECIFIED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.checker.history.Observation;
@@ -129,6 +132,7 @@ final class ObservationChecker {
         boolean dispositionAgrees = home == null
                 || pledge.getDisposition() == Disposition.DISPOSITION_UNSPECIFIED
                 || (pledge.getDisposition() == Disposition.DISPOSITION_WITHDRAWN && home.withdrawn)
+                || (pledge.getDisposition() == Disposition.DISPOSITION_STANDBY && home.retained)
                 || (pledge.getDisposition() == home.disposition && pledge.getCommittedKw() == home.committedKw);
         boolean responseAgrees = pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
                 || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;

@@ -15,6 +15,7 @@ import dev.troth.proto.InvalidMessage;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.StandDown;
 import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -22,7 +23,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Reads one organization's log, checks what can be checked from it alone, and keeps the facts for the other checks. */
 final class OrganizationModel {
@@ -35,6 +38,7 @@ final class OrganizationModel {
     final EscrowModel escrow;
     final EffectModel effects;
     final HomeModel home;
+    final NavigableSet<Long> blockTimesMillis = new TreeSet<>();
 
     private final Set<String> faultyIds;
     private final Violations violations;
@@ -56,6 +60,7 @@ final class OrganizationModel {
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
         BlockContext context = new BlockContext(header, block, receivedCountsBySender);
         home.beginBlock(context);
+        blockTimesMillis.add(context.getTimeMillis());
         List<Event> events = BlockEvents.fromArchive(block).list();
         for (Event event : events) {
             checkEventSequence(event);
@@ -182,6 +187,11 @@ final class OrganizationModel {
                 violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
             }
             participation.outcome = event.getOutcomeApplied();
+        } else if (event.hasStandDownReceived()) {
+            StandDown order = event.getStandDownReceived();
+            participation.standDown = order;
+            participation.standDownMillis = Math.max(
+                    block.getTimeMillis(), order.getAtMillis() == order.getOrderedAtMillis() ? 0 : order.getAtMillis());
         } else if (event.hasClosingObserved()) {
             participation.closed = true;
         } else if (event.hasWarningReceived()) {

@@ -5,6 +5,7 @@ import dev.troth.checker.WarningModel.Status;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StandDown;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
 import java.util.ArrayList;
@@ -38,6 +39,11 @@ final class Participation {
     long uncertainKw;
 
     private final Map<Integer, Status> statuses = new HashMap<>();
+    /** The block time from which the round has stood down here. */
+    long standDownMillis = Long.MAX_VALUE;
+
+    @Nullable
+    StandDown standDown;
 
     /** The home has shown that the deadline has passed. */
     boolean closed;

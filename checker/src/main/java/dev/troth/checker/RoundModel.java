@@ -70,6 +70,7 @@ final class RoundModel {
     long pledgedKw;
 
     final EarlyRequestModel earlyRequests;
+    final ContingencyModel contingencies;
 
     /** Only in versions 2 and 3. */
     final @Nullable ConfirmationModel confirmations;
@@ -107,6 +108,7 @@ final class RoundModel {
         this.home = home;
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
+        this.contingencies = new ContingencyModel(this, violations);
         boolean version2 = version.includesVersion2();
         this.closing = version.includesVersion4() ? new ClosingModel(this, home, violations) : null;
         this.warnings = version.includesVersion4() ? new WarningModel(this, violations) : null;
@@ -174,6 +176,7 @@ final class RoundModel {
             case SETTLED -> settled = true;
             default -> {}
         }
+        contingencies.apply(event, timeMillis);
         if (confirmations != null) {
             confirmations.apply(event, sender, timeMillis);
         }
@@ -181,6 +184,7 @@ final class RoundModel {
             closing.apply(event, sender);
             warnings.apply(event, timeMillis);
         }
+
         if (settlement != null && hashes != null) {
             settlement.apply(event, sender, timeMillis);
             hashes.apply(event, timeMillis);

@@ -2,11 +2,13 @@ package dev.troth.checker;
 
 import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Vote;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,7 +29,8 @@ final class RoundSolver {
 
     /** Returns a solver with only the conditions that {@code ownerId} knows, as far as its outcome determines them. */
     RoundSolver restrictToOwner(String ownerId) {
-        boolean hasInputs = round.version.includesVersion3() || round.conditionInputReceivers.contains(ownerId);
+        boolean hasInputs = round.terms.getStandbyKw() == 0
+                && (round.version.includesVersion3() || round.conditionInputReceivers.contains(ownerId));
         return new RoundSolver(
                 round,
                 round.pledges.stream()
@@ -43,8 +46,8 @@ final class RoundSolver {
                         .toList());
     }
 
-    /** An empty condition is true. Without inputs, an owner knows only the round's total and its own pledges. */
-    private static void clearUnknownLeaves(Condition.Builder condition, String ownerId) {
+    /** An empty condition is true. Without inputs, an owner knows only its own pledges, and a total that no call can raise. */
+    private void clearUnknownLeaves(Condition.Builder condition, String ownerId) {
         List<Condition.Builder> children = switch (condition.getKindCase()) {
             case ALL_OF -> condition.getAllOfBuilder().getConditionsBuilderList();
             case ANY_OF -> condition.getAnyOfBuilder().getConditionsBuilderList();
@@ -54,7 +57,7 @@ final class RoundSolver {
         children.forEach(child -> clearUnknownLeaves(child, ownerId));
         boolean namesOwner = Stream.of(condition.getRequiresPledge(), condition.getRequiresResource())
                 .anyMatch(id -> id.startsWith(ownerId + ":"));
-        if (children.isEmpty() && !condition.hasTotalAtLeastKw() && !namesOwner) {
+        if (children.isEmpty() && (!condition.hasTotalAtLeastKw() || round.terms.getStandbyKw() != 0) && !namesOwner) {
             condition.clear();
         }
     }
@@ -75,6 +78,18 @@ final class RoundSolver {
     /** Solves the committed pledges, at their called amounts. */
     BitSet solveCalled(Predicate<HomePledge> filter) {
         return conditions.solve(select(pledge -> pledge.isCommitted() && filter.test(pledge)), this::getCalledKw);
+    }
+
+    /** As {@link #solveCalled}, and with each pledge that consents to standby at its offered amount, if the round has standby. */
+    BitSet solveCallable(Predicate<HomePledge> filter) {
+        IntToLongFunction amounts = index ->
+                round.terms.getStandbyKw() != 0 && offers.get(index).getTerms().getStandby()
+                        ? round.pledges.get(index).kw
+                        : getCalledKw(index);
+        return conditions.solve(
+                select(pledge ->
+                        !pledge.withdrawn && amounts.applyAsLong(pledge.number - 1) > 0 && filter.test(pledge)),
+                amounts);
     }
 
     long getCalledKw(int index) {
@@ -105,5 +120,27 @@ final class RoundSolver {
         return round.closing != null
                 || pledge.vote == Vote.VOTE_READY
                 || (!pledge.shared && !Terms.confirmsFirmPledges(round.terms));
+    }
+
+    /** Enumerates the subsets of the first 12 unconditional {@code members}, so it can miss a fit. */
+    boolean fitsMaximum(BitSet members) {
+        List<PledgeTerms> pledges = members.stream()
+                .filter(conditions::addsToTotal)
+                .mapToObj(index -> offers.get(index).getTerms())
+                .filter(terms -> !terms.hasCondition())
+                .limit(12)
+                .toList();
+        for (int subset = 1; subset < 1 << pledges.size(); subset++) {
+            long minKw = 0;
+            long maxKw = 0;
+            for (int index = 0; index < pledges.size(); index++) {
+                minKw += ((subset >> index) & 1) * Terms.getMinKw(pledges.get(index));
+                maxKw += ((subset >> index) & 1) * pledges.get(index).getKw();
+            }
+            if (minKw <= round.terms.getMaxKw() && maxKw >= round.terms.getTargetKw()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -17,7 +17,16 @@ record RulesVersion(int number) {
             case CONFIRMATION_REQUESTED, CONFIRMED, CONFIRMATION_TIMED_OUT, ASKED_EARLY ->
                 includesVersion2() && !includesVersion4();
             case ACTIVATION_APPLIED, NOTICE_SENT -> includesVersion2();
-            case GRANTS_REQUESTED, GRANTS_REPORTED, READINESS_CHANGED, WARNING_SENT -> includesVersion4();
+            case GRANTS_REQUESTED,
+                    GRANTS_REPORTED,
+                    READINESS_CHANGED,
+                    WARNING_SENT,
+                    STANDBY_CALLED,
+                    STANDBY_RELEASED,
+                    STOOD_DOWN,
+                    STAND_DOWN_CONFIRMED,
+                    ACKNOWLEDGEMENT_OVERDUE,
+                    ACKNOWLEDGEMENT_TIMED_OUT -> includesVersion4();
             default -> true;
         };
     }

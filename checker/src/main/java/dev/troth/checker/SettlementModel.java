@@ -36,6 +36,12 @@ final class SettlementModel {
             case EFFECT_REPORTED -> applyReport(event.getEffectReported(), sender);
             case DECIDED ->
                 noticeDue = round.pledges.stream().anyMatch(pledge -> pledge.isCommitted() && pledge.cancelled);
+            case STANDBY_CALLED -> noticeDue = true;
+            case ACKNOWLEDGEMENT_TIMED_OUT ->
+                event.getAcknowledgementTimedOut().getNumbersList().stream()
+                        .map(round::findPledge)
+                        .filter(Objects::nonNull)
+                        .forEach(this::cancelPledge);
             case NOTICE_SENT -> applyNotice(event.getNoticeSent(), timeMillis);
             case ACTIVATED -> checkNoticeIsSent("activated an effect");
             case APPLIED -> markUnissued(event.getApplied().getUnissuedList());
@@ -61,7 +67,7 @@ final class SettlementModel {
             violations.add(DECLINES, "round %s took a report from %s about a foreign number", round.id, sender);
             return;
         }
-        if (!Terms.isCancelling(report.getResponse())) {
+        if (!Terms.isCancelling(report.getResponse()) || pledge.timedOut) {
             return;
         }
         if (pledge.awaitsOwnReport) {
@@ -95,7 +101,7 @@ final class SettlementModel {
         }
         noticeDue = false;
         RoundSolver solver = round.getSolver();
-        BitSet holding = solver.solveCalled(pledge -> !pledge.cancelled);
+        BitSet holding = solver.solveCalled(HomePledge::isLive);
         List<Integer> lostNumbers = new ArrayList<>();
         for (HomePledge pledge : round.pledges) {
             if (pledge.isCommitted() && !pledge.cancelled && !pledge.lost && !holding.get(pledge.number - 1)) {

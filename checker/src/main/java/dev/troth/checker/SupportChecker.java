@@ -144,7 +144,7 @@ final class SupportChecker {
     }
 
     private Predicate<HomePledge> matchHolding(Predicate<HomePledge> filter) {
-        BitSet holding = solver.solveCalled(pledge -> !pledge.cancelled && filter.test(pledge));
+        BitSet holding = solver.solveCalled(pledge -> pledge.isLive() && filter.test(pledge));
         return pledge -> holding.get(pledge.number - 1);
     }
 

@@ -9,6 +9,7 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.json.Json;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads terms as the API documents them, whether or not their defaults are filled in. */
@@ -56,7 +57,7 @@ final class Terms {
         hash = hash * HASH_MULTIPLIER + terms.getReplaces().hashCode();
         hash = hash * HASH_MULTIPLIER
                 + (terms.hasCondition() ? terms.getCondition().hashCode() : 0);
-        return hash * HASH_MULTIPLIER + (isShared(terms) ? 1 : 0);
+        return hash * HASH_MULTIPLIER + (isShared(terms) ? 1 : 0) + (terms.getStandby() ? 2 : 0);
     }
 
     static String describe(@Nullable OutcomeSummary outcome) {
@@ -66,6 +67,9 @@ final class Terms {
     private static RoundTerms normalize(RoundTerms terms) {
         return terms.toBuilder()
                 .clearAudience()
+                .clearZones()
+                .addAllZones(new TreeSet<>(terms.getZonesList()))
+                .setCapKw(terms.getCapKw() == 0 ? terms.getMaxKw() : terms.getCapKw())
                 .setProduct(getProduct(terms.getProduct()))
                 .setGraceMillis(getGraceMillis(terms))
                 .setConfirmFirmPledges(confirmsFirmPledges(terms))

@@ -101,7 +101,9 @@ final class WarningModel {
     Set<String> findReceiverIds() {
         return Stream.concat(
                         Stream.of(round.homeId),
-                        round.pledges.stream().filter(HomePledge::isCommitted).map(pledge -> pledge.organizationId))
+                        round.pledges.stream()
+                                .filter(pledge -> pledge.isCommitted() || pledge.retained)
+                                .map(pledge -> pledge.organizationId))
                 .collect(Collectors.toSet());
     }
 
@@ -168,28 +170,31 @@ final class WarningModel {
 
     private Warning computeWarning() {
         RoundSolver solver = round.getSolver();
-        BitSet assured = solver.solveCalled(pledge -> pledge.acknowledged && !pledge.cancelled);
-        BitSet live = solver.solveCalled(pledge -> !pledge.cancelled);
+        BitSet assured = solver.solveCalled(pledge -> pledge.acknowledged && pledge.isLive());
+        BitSet live = solver.solveCalled(HomePledge::isLive);
         Warning.Builder warning = Warning.newBuilder().setAssuredKw(solver.sumCalledKw(assured));
         Set<String> silentIds = new TreeSet<>();
         Set<String> waitingIds = new TreeSet<>();
-        round.pledges.stream().filter(HomePledge::isCommitted).forEach(pledge -> {
-            Status status;
-            if (!live.get(pledge.number - 1)) {
-                status = Status.CANCELLED;
-            } else if (pledge.acknowledged) {
-                status = assured.get(pledge.number - 1) ? Status.ASSURED : Status.AT_RISK;
-            } else if (pledge.deferred && !pledge.activated) {
-                status = Status.AT_RISK;
-                (round.appliedBy.contains(pledge.organizationId) ? waitingIds : silentIds).add(pledge.organizationId);
-            } else {
-                status = Status.UNACKNOWLEDGED;
-                silentIds.add(pledge.organizationId);
-            }
-            if (status != statuses.getOrDefault(pledge.number, Status.ASSURED)) {
-                warning.addRepeatedField(status.getField(), pledge.number);
-            }
-        });
+        round.pledges.stream()
+                .filter(pledge -> pledge.isCommitted() || pledge.retained)
+                .forEach(pledge -> {
+                    Status status;
+                    if (!live.get(pledge.number - 1)) {
+                        status = Status.CANCELLED;
+                    } else if (pledge.acknowledged) {
+                        status = assured.get(pledge.number - 1) ? Status.ASSURED : Status.AT_RISK;
+                    } else if (pledge.deferred && !pledge.activated) {
+                        status = Status.AT_RISK;
+                        (round.appliedBy.contains(pledge.organizationId) ? waitingIds : silentIds)
+                                .add(pledge.organizationId);
+                    } else {
+                        status = Status.UNACKNOWLEDGED;
+                        silentIds.add(pledge.organizationId);
+                    }
+                    if (status != statuses.getOrDefault(pledge.number, Status.ASSURED)) {
+                        warning.addRepeatedField(status.getField(), pledge.number);
+                    }
+                });
         return warning.addAllUnconfirmedOrganizations(silentIds.isEmpty() ? waitingIds : silentIds)
                 .build();
     }

@@ -19,6 +19,7 @@ import dev.troth.cli.openadr.OpenAdrCommand;
 import dev.troth.cli.resource.ResourceCommand;
 import dev.troth.cli.round.CancelCommand;
 import dev.troth.cli.round.EffectsCommand;
+import dev.troth.cli.round.EndCommand;
 import dev.troth.cli.round.OpenCommand;
 import dev.troth.cli.round.PledgeCommand;
 import dev.troth.cli.round.RespondCommand;
@@ -69,6 +70,7 @@ public final class Main {
             PledgeCommand.class,
             WithdrawCommand.class,
             CancelCommand.class,
+            EndCommand.class,
             ShowCommand.class,
             WatchCommand.class,
             RoundsCommand.class,

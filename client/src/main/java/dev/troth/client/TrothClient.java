@@ -8,6 +8,7 @@ import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Federation;
@@ -167,6 +168,12 @@ public final class TrothClient implements AutoCloseable {
 
     public CompletableFuture<Round> cancelRound(CancelRoundRequest request) {
         return write(TrothGrpc.getCancelRoundMethod(), request, FinalRefusals.ROUND_CHANGE)
+                .thenCompose(round -> reportFailureAsUnknown(verifyOutcome(request.getRoundId(), round)));
+    }
+
+    /** Stands a finalized round down. Repeating the request is safe. */
+    public CompletableFuture<Round> endRound(EndRoundRequest request) {
+        return write(TrothGrpc.getEndRoundMethod(), request, FinalRefusals.NONE)
                 .thenCompose(round -> reportFailureAsUnknown(verifyOutcome(request.getRoundId(), round)));
     }
 

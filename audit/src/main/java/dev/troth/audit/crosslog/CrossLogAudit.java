@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -112,7 +113,9 @@ public final class CrossLogAudit {
         }
         decision.pledges().forEach((pledgeId, expected) -> {
             AuditedLog owner = receivers.get(Identifiers.getOrganizationId(pledgeId));
-            if (owner != null && expected.committedKw() > 0) {
+            if (owner != null
+                    && expected.committedKw() > 0
+                    && owner.getReceivedHeight(homeId) >= round.callHeights.getOrDefault(pledgeId, 0L)) {
                 checkEffect(owner, roundId, round, pledgeId, expected);
             }
         });
@@ -178,7 +181,13 @@ public final class CrossLogAudit {
         }
         HomeRound.Resolution expected =
                 decision == null ? null : decision.pledges().get(pledgeId);
-        if (expected == null || expected.committedKw() != loggedKw) {
+        if (expected != null
+                && expected.committedKw() == 0
+                && isAheadOfHome(owner, pledge.roundId)
+                && Objects.requireNonNull(findRound(pledge.roundId)).retainedIds.contains(pledgeId)) {
+            // The home's archive ends before the call.
+            pendingCount++;
+        } else if (expected == null || expected.committedKw() != loggedKw) {
             report(
                     Promise.ATOMIC_EFFECTS,
                     "pledge " + pledgeId + " took effect with " + loggedKw + " kW, which round " + pledge.roundId
@@ -186,9 +195,13 @@ public final class CrossLogAudit {
         }
     }
 
-    private HomeRound.@Nullable Decision findDecision(String roundId) {
+    private @Nullable HomeRound findRound(String roundId) {
         AuditedLog home = entries.get(Identifiers.getOrganizationId(roundId));
-        HomeRound round = home == null ? null : home.log().homeRounds.get(roundId);
+        return home == null ? null : home.log().homeRounds.get(roundId);
+    }
+
+    private HomeRound.@Nullable Decision findDecision(String roundId) {
+        HomeRound round = findRound(roundId);
         return round == null || round.decisions.isEmpty() ? null : round.decisions.getFirst();
     }
 

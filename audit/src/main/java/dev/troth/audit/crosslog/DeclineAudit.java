@@ -31,7 +31,7 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
             // The decline of a replaced pledge applies to its replacement.
             long declineHeight = round.cancellationHeights.getOrDefault(round.replacedIds.get(pledgeId), reportHeight);
             // A notice is timer work, which a busy block leaves to later ones.
-            long firstHeight = Math.max(declineHeight, decision.height());
+            long firstHeight = round.timeoutHeights.getOrDefault(pledgeId, Math.max(declineHeight, decision.height()));
             long lastHeight = home.log().findTimerCompletionHeight(firstHeight);
             if (lastHeight <= home.end().getHeight()
                     && round.notices.stream()

@@ -3,18 +3,22 @@ package dev.troth.audit.crosslog;
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.rules.Rules;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Notice;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundOpened;
+import dev.troth.proto.StandbyCall;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What a round's home has logged about it. */
 final class HomeRound {
@@ -39,6 +43,15 @@ final class HomeRound {
 
     /** The height of the home's block that activated a deferred effect, by pledge id. */
     final Map<String, Long> activationHeights = new HashMap<>();
+
+    /** The height of the home's block that called a standby pledge, by pledge id. */
+    final Map<String, Long> callHeights = new HashMap<>();
+
+    /** The ids of the pledges that the outcome retained as standby. */
+    final Set<String> retainedIds = new HashSet<>();
+
+    /** The height of the home's block that took a missing acknowledgement for a decline, by pledge id. */
+    final Map<String, Long> timeoutHeights = new HashMap<>();
 
     /** The height of the home's block that logged a decline or an expiry, by pledge id. */
     final Map<String, Long> cancellationHeights = new LinkedHashMap<>();
@@ -68,6 +81,20 @@ final class HomeRound {
                     event.getDecided().getSummary(),
                     height,
                     resolvePledges(event.getDecided().getDispositions())));
+        } else if (event.hasStandbyCalled()) {
+            StandbyCall call = event.getStandbyCalled();
+            for (int position = 0; position < call.getNumbersCount(); position++) {
+                String pledgeId = getPledgeId(call.getNumbers(position));
+                decisions
+                        .getFirst()
+                        .pledges()
+                        .put(pledgeId, new Resolution(call.getCalledKw(position), /* deferred= */ false));
+                callHeights.put(pledgeId, height);
+            }
+        } else if (event.hasAcknowledgementTimedOut()) {
+            event.getAcknowledgementTimedOut()
+                    .getNumbersList()
+                    .forEach(number -> timeoutHeights.put(getPledgeId(number), height));
         } else if (event.hasActivated()) {
             event.getActivated().getNumbersList().forEach(number -> activationHeights.put(getPledgeId(number), height));
         } else if (EffectResponses.isCancelling(event.getEffectReported().getResponse())) {
@@ -87,6 +114,9 @@ final class HomeRound {
         Map<String, Resolution> pledges = new LinkedHashMap<>();
         for (PledgeOutcome outcome : PledgeOutcome.listAll(dispositions)) {
             long pledgedKw = offers.get(outcome.number() - 1).kw();
+            if (outcome.disposition() == Disposition.DISPOSITION_STANDBY) {
+                retainedIds.add(getPledgeId(outcome.number()));
+            }
             pledges.put(
                     getPledgeId(outcome.number()),
                     new Resolution(

@@ -1,5 +1,6 @@
 package dev.troth.audit.crosslog;
 
+import static dev.troth.proto.LockState.LOCK_STATE_LOCKED;
 import static dev.troth.proto.LockState.LOCK_STATE_PRECOMMITTED;
 import static dev.troth.proto.LockState.LOCK_STATE_RECALLED;
 
@@ -7,6 +8,7 @@ import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.EscrowEvent;
@@ -199,15 +201,18 @@ public final class OrganizationLog {
 
     private void resolvePledge(String pledgeId, PledgeResolved resolution, String resourceId) {
         LocalPledge pledge = getPledge(pledgeId);
-        if (pledge.resolution != null) {
+        boolean wasStandby = isStandby(pledge);
+        if (pledge.resolution != null && !wasStandby) {
             violations.add(new Violation(Promise.ATOMIC_EFFECTS, "pledge " + pledgeId + " was resolved twice"));
         }
         pledge.resolution = resolution;
-        if (pledge.cancelledHeight == 0) {
+        if (pledge.cancelledHeight == 0 && isStandby(pledge)) {
+            pledge.claimedKw = pledge.kw;
+        } else if (pledge.cancelledHeight == 0) {
             pledge.claimedKw = resolution.getCommittedKw();
             consumeCapacity(pledgeId, resourceId);
-        } else if (usesGrant(pledge)) {
-            consumeDeclined(pledge.roundId, resourceId, resolution.getCommittedKw());
+        } else if (usesGrant(pledge) && !wasStandby) {
+            consumeDeclined(pledge.roundId, resourceId, isStandby(pledge) ? pledge.kw : resolution.getCommittedKw());
         }
     }
 
@@ -231,7 +236,7 @@ public final class OrganizationLog {
         LocalPledge pledge = getPledge(pledgeId);
         if (pledge.resolution == null && usesGrant(pledge)) {
             getResource(resourceId).declineGrant(pledge.roundId, pledge.kw);
-        } else if (pledge.resolution == null) {
+        } else if (pledge.resolution == null || isStandby(pledge)) {
             consumeCapacity(pledgeId, resourceId);
         }
         getResource(resourceId).markDeclined(pledge.window, pledge.claimedKw);
@@ -266,6 +271,10 @@ public final class OrganizationLog {
         if (!accepted && pledge.cancelledHeight != 0 && pledge.reportedHeight == 0) {
             pledge.reportedHeight = height;
         }
+    }
+
+    private static boolean isStandby(LocalPledge pledge) {
+        return pledge.resolution != null && pledge.resolution.getDisposition() == Disposition.DISPOSITION_STANDBY;
     }
 
     private boolean usesGrant(LocalPledge pledge) {

@@ -61,6 +61,13 @@ final class AssuranceEvidence {
         Selection selection = Solver.compile(opened.getTerms(), rules, candidates)
                 .restoreSelection(
                         candidates.size(), index -> getPledge.apply(index + 1).getCommittedKw());
+        // A timeout and a notice are final, although an acknowledgement or a call can follow them.
+        for (int index = 0; index < candidates.size(); index++) {
+            PledgeExplanation.Builder pledge = getPledge.apply(index + 1);
+            if (pledge.getConditionLost() || pledge.getEffectResponse() != EFFECT_RESPONSE_ACKNOWLEDGED) {
+                acknowledged.clear(index);
+            }
+        }
         explanation
                 .setAssuredKw(selection.getTotalKw(selection.solve(acknowledged)))
                 .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());

@@ -1,5 +1,8 @@
 package dev.troth.audit.explain;
 
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_NOT_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
@@ -10,6 +13,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Applied;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EffectState;
@@ -53,6 +57,7 @@ final class EffectEvidence {
     private final BitSet activated = new BitSet();
     private final BitSet declined = new BitSet();
     private final BitSet lost = new BitSet();
+    private final BitSet timedOut = new BitSet();
 
     /** The effects that their owner may have withheld for a cause that the home learns only afterward. */
     private final BitSet possiblyWithheld = new BitSet();
@@ -128,6 +133,8 @@ final class EffectEvidence {
                         findings.putIfAbsent(number, Finding.CANCELLED);
                     }
                 });
+            case ACKNOWLEDGEMENT_TIMED_OUT ->
+                event.getAcknowledgementTimedOut().getNumbersList().forEach(timedOut::set);
             case SETTLED -> settled = true;
             default -> {}
         }
@@ -153,11 +160,20 @@ final class EffectEvidence {
             finding = Finding.UNKNOWN;
         }
         PledgeExplanation.Builder pledge = getPledge.apply(number);
+        if (timedOut.get(number)) {
+            pledge.setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                    .setDeclineCause(DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED);
+        }
+        String decline = timedOut.get(number) ? "; the home cancelled it" : "; it was reported as declined";
         pledge.setEffectState(finding.state)
                 .setConditionLost(lost.get(number))
                 .setReason(pledge.getReason()
                         + (lost.get(number) ? "; it then lost its condition" : "")
-                        + (declined.get(number) ? "; it was reported as declined" : "")
+                        + (declined.get(number) || timedOut.get(number)
+                                ? decline
+                                        + EventDescriptions.describeDecline(
+                                                pledge.getDeclineCause(), pledge.getDeclineReason())
+                                : "")
                         + finding.text);
     }
 
@@ -208,6 +224,7 @@ final class EffectEvidence {
     }
 
     private void recordReport(EffectReport report, String ownerId) {
+        getPledge.apply(report.getNumber()).setDeclineCause(report.getCause()).setDeclineReason(report.getReason());
         recordResponse(report.getNumber(), report.getResponse(), ownerId);
         // The owner has declined the replacement too, but reports that only once it has the replacement's number.
         Integer replacementNumber =

@@ -1,5 +1,12 @@
 package dev.troth.audit.explain;
 
+import static dev.troth.proto.AbortReason.ABORT_REASON_CANCELLED;
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.AbortReason.ABORT_REASON_UNSPECIFIED;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNSPECIFIED;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.audit.bundle.ProbeAnswers;
@@ -8,6 +15,7 @@ import dev.troth.ledger.stream.VerifiedMessage;
 import dev.troth.proto.Activate;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.Offer;
@@ -16,7 +24,9 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.StandDown;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Votes;
@@ -104,19 +114,26 @@ public final class EventDescriptions {
             case GRACE_ELAPSED -> "the grace period elapsed";
             case PARKED -> "parked the round until the owners' answers show that it could finalize";
             case DECIDED ->
-                describeOutcome(event.getDecided().getSummary())
+                describeDecision(event.getDecided())
                         + (event.getDecided().hasCancelledBy()
                                 ? " by " + describeCaller(event.getDecided().getCancelledBy())
                                 : "");
             case APPLIED ->
                 "logged commitments for " + listPledges(event.getApplied().getCommittedList()) + " and releases for "
-                        + listPledges(event.getApplied().getReleasedList());
+                        + listPledges(event.getApplied().getReleasedList())
+                        + (event.getApplied().getStandbyCount() == 0
+                                ? ""
+                                : ", and retained "
+                                        + listPledges(event.getApplied().getStandbyList()) + " as standby");
             case ACTIVATED -> describeActivation(event.getActivated());
             case SETTLED -> "every participant has applied the outcome";
             case EFFECT_REPORTED ->
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "
-                        + formatEnum(event.getEffectReported().getResponse());
+                        + formatEnum(event.getEffectReported().getResponse())
+                        + describeDecline(
+                                event.getEffectReported().getCause(),
+                                event.getEffectReported().getReason());
             case GRANTS_REQUESTED ->
                 "requested "
                         + listItems(event.getGrantsRequested().getRequestsList(), EventDescriptions::describeRequest);
@@ -126,6 +143,25 @@ public final class EventDescriptions {
                 event.getReadinessChanged().getReady()
                         ? "could meet the target, and awaited only fresh probe answers"
                         : "no longer awaited only fresh probe answers";
+            case STANDBY_CALLED ->
+                "called "
+                        + event.getStandbyCalled().getCalledKwList().stream()
+                                .mapToLong(Long::longValue)
+                                .sum() + " kW from standby: "
+                        + listPledges(event.getStandbyCalled().getNumbersList());
+            case STANDBY_RELEASED ->
+                "released from standby: "
+                        + listPledges(event.getStandbyReleased().getNumbersList());
+            case ACKNOWLEDGEMENT_OVERDUE ->
+                "stopped counting on the unacknowledged effects of "
+                        + listPledges(event.getAcknowledgementOverdue().getNumbersList());
+            case ACKNOWLEDGEMENT_TIMED_OUT ->
+                "cancelled the unacknowledged effects of "
+                        + listPledges(event.getAcknowledgementTimedOut().getNumbersList());
+            case STOOD_DOWN -> describeStandDown(event.getStoodDown());
+            case STAND_DOWN_CONFIRMED ->
+                "confirmed the stand-down at "
+                        + Times.formatTime(event.getStandDownConfirmed().getAtMillis());
             case WARNING_SENT -> describeWarning(event.getWarningSent());
             case ASKED_EARLY ->
                 "asked before the deadline for votes on "
@@ -150,6 +186,27 @@ public final class EventDescriptions {
                         + listPledges(event.getNoticeSent().getLostNumbersList()) + " lost a condition";
             case KIND_NOT_SET -> throw new InvariantViolation("a verified event has no kind");
         };
+    }
+
+    static String describeDecision(RoundDecided decision) {
+        return decision.getSmallestSelectionKw() == 0
+                ? describeOutcome(decision.getSummary())
+                : "aborted because the smallest selection that meets its target has "
+                        + decision.getSmallestSelectionKw() + " kW, above its max_kw";
+    }
+
+    /** Returns a suffix for the text of a decline, which is empty if nothing more is known. */
+    static String describeDecline(DeclineCause cause, String reason) {
+        return switch (cause) {
+            case DECLINE_CAUSE_STAND_DOWN -> " because the round stood down";
+            case DECLINE_CAUSE_UNACKNOWLEDGED -> " because it was not acknowledged in time";
+            case DECLINE_CAUSE_UNSPECIFIED, UNRECOGNIZED -> reason.isEmpty() ? "" : " (" + reason + ")";
+        };
+    }
+
+    private static String describeStandDown(StandDown order) {
+        return (order.getEndedBy().isEmpty() ? "stood down" : order.getEndedBy() + " ended the round") + " at "
+                + Times.formatTime(order.getAtMillis()) + ": " + order.getReason();
     }
 
     private static String describeOffer(String sender, OfferAnswered answered) {

@@ -1,5 +1,16 @@
 package dev.troth.audit.explain;
 
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
+import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
+import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
+import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
+import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
+
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
@@ -43,12 +54,14 @@ public final class RoundExplainer {
                 new EventDescriptions(number -> explainer.getPledge(number).getId());
         EffectEvidence evidence = new EffectEvidence(explainer::getPledge);
         AssuranceEvidence assurance = new AssuranceEvidence();
+        ContingencyEvidence contingencies = new ContingencyEvidence(explainer.explanation, explainer.accepted);
         String homeId = Identifiers.getOrganizationId(round.roundId());
         for (CertifiedEvent certified : round.events()) {
             Event event = certified.event();
             RoundEvent roundEvent = event.getRound();
             explainer.applyEvent(roundEvent, event.getTimeMillis());
             evidence.applyEvent(certified);
+            contingencies.applyEvent(roundEvent, event.getTimeMillis());
             assurance.applyEvent(roundEvent, event.getTimeMillis());
             explainer.explanation.addTimeline(TimelineEntry.newBuilder()
                     .setSequence(event.getSequence())
@@ -80,7 +93,10 @@ public final class RoundExplainer {
 
     private void applyEvent(RoundEvent event, long timeMillis) {
         switch (event.getKindCase()) {
-            case OPENED -> explanation.setTerms(event.getOpened().getTerms());
+            case OPENED ->
+                explanation
+                        .setTerms(event.getOpened().getTerms())
+                        .setOpenedBy(event.getOpened().getOpener().getSubject());
             case OFFER_ANSWERED -> addOffer(event.getCause().getSender(), event.getOfferAnswered(), timeMillis);
             case WITHDRAW_ANSWERED -> {
                 if (!event.getWithdrawAnswered().hasRefusal()) {
@@ -92,7 +108,8 @@ public final class RoundExplainer {
             case DECIDED -> applyDecision(event.getDecided());
             case APPLIED -> {
                 Applied applied = event.getApplied();
-                Stream.concat(applied.getCommittedList().stream(), applied.getReleasedList().stream())
+                Stream.of(applied.getCommittedList(), applied.getReleasedList(), applied.getStandbyList())
+                        .flatMap(List::stream)
                         .forEach(number -> getPledge(number).setAppliedAtMillis(applied.getTimeMillis()));
             }
             case NOTICE_SENT -> explanation.setRemainingKw(event.getNoticeSent().getRemainingKw());
@@ -121,14 +138,16 @@ public final class RoundExplainer {
 
     private void applyDecision(RoundDecided decision) {
         explanation.setOutcome(decision.getSummary());
+        explanation.setCancelledBy(decision.getCancelledBy().getSubject());
         for (PledgeOutcome outcome : PledgeOutcome.listAll(decision.getDispositions())) {
             PledgeExplanation.Builder pledge = getPledge(outcome.number()).setDisposition(outcome.disposition());
             pledge.setCommittedKw(outcome.getCommittedKw(pledge.getTerms().getKw()))
-                    .setReason(describeDisposition(pledge, outcome.detail()));
+                    .setReason(describeDisposition(pledge, outcome.detail(), decision));
         }
     }
 
-    private String describeDisposition(PledgeExplanation.Builder pledge, DispositionDetail detail) {
+    private String describeDisposition(
+            PledgeExplanation.Builder pledge, DispositionDetail detail, RoundDecided decision) {
         String falseCondition = detail.getReason().isEmpty() ? "" : ": " + detail.getReason();
         return switch (pledge.getDisposition()) {
             case DISPOSITION_COMMITTED ->
@@ -146,13 +165,14 @@ public final class RoundExplainer {
                 "its shared capacity was not locked or granted within the grace period, or by the cutoff before the window's end";
             case DISPOSITION_WITHDRAWN -> Objects.requireNonNull(withdrawals.get(pledge.getId()));
             case DISPOSITION_ROUND_ABORTED ->
-                "the round " + EventDescriptions.describeOutcome(explanation.getOutcome())
+                "the round " + EventDescriptions.describeDecision(decision)
                         + (falseCondition.isEmpty() ? "" : "; its condition was false" + falseCondition);
             case DISPOSITION_SURPLUS ->
                 "the pledges exceeded the round's cap, and confirmed ones met the target without it"
                         + (pledge.getTerms().hasCondition()
                                 ? "; it was released by itself or with power that its condition rests on"
                                 : "");
+            case DISPOSITION_STANDBY -> "the round's cap left it out, and it was retained as standby";
             case DISPOSITION_DECLINED -> "it was declined before the decision";
             case DISPOSITION_UNSPECIFIED, UNRECOGNIZED ->
                 throw new InvariantViolation("the verified outcome gives pledge " + pledge.getId() + " no disposition");

@@ -33,6 +33,24 @@ public final class Text {
         if (terms.getCapKw() > 0) {
             text.add("cap " + Quantities.formatPower(terms.getCapKw()));
         }
+        if (terms.getMaxKw() > 0) {
+            text.add("at most " + Quantities.formatPower(terms.getMaxKw()));
+        }
+        if (terms.hasMaxPricePerMwh()) {
+            text.add("price at most " + terms.getMaxPricePerMwh());
+        }
+        if (terms.getZonesCount() > 0) {
+            text.add("zones " + String.join(" ", terms.getZonesList()));
+        }
+        if (terms.getStandbyKw() > 0) {
+            text.add("standby " + Quantities.formatPower(terms.getStandbyKw()));
+        }
+        if (terms.getRequiredKw() > 0) {
+            text.add("required " + Quantities.formatPower(terms.getRequiredKw()));
+        }
+        if (terms.getAcknowledgeWithinMillis() > 0) {
+            text.add("acknowledge within " + Times.formatDuration(terms.getAcknowledgeWithinMillis()));
+        }
         if (terms.getDecideByMillis() > 0) {
             text.add("decide by " + Times.formatTime(terms.getDecideByMillis()));
         }

@@ -2,12 +2,24 @@ package dev.troth.cli.round;
 
 import static dev.troth.cli.common.Quantities.formatPower;
 import static dev.troth.client.TrothClient.await;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_EXPIRED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_UNSPECIFIED;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
+import static dev.troth.proto.WarningReason.WARNING_REASON_HOME_UNREACHABLE;
+import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
+import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
+import static dev.troth.proto.WarningReason.WARNING_REASON_UNSPECIFIED;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
@@ -79,7 +91,12 @@ public final class EffectsCommand extends ClientCommand {
 
     private static String describe(EffectNotice notice) {
         String explanation = switch (notice.getReason()) {
-            case NOTICE_REASON_DECLINED -> "it was declined, so do not deliver it";
+            case NOTICE_REASON_DECLINED ->
+                (notice.getCause() == DeclineCause.DECLINE_CAUSE_STAND_DOWN
+                                ? "its round stood down"
+                                : "it was declined")
+                        + (notice.getDeclineReason().isEmpty() ? "" : " (" + notice.getDeclineReason() + ")")
+                        + ", so do not deliver it";
             case NOTICE_REASON_EXPIRED -> "its window had ended, so do not deliver it";
             case NOTICE_REASON_CONDITION_LOST -> "its condition no longer holds";
             // With the other reasons, remaining_kw can be only a bound.

@@ -69,6 +69,41 @@ public final class OpenCommand extends RoundCommand {
     Long capKw;
 
     @Option(
+            names = "--max",
+            paramLabel = "POWER",
+            converter = Quantities.PositivePowerConverter.class,
+            description = "A hard limit on the decision and on every call of standby. It is the default of --cap.")
+    long maxKw;
+
+    @Option(names = "--max-price-per-mwh", paramLabel = "INTEGER", description = "Refuse a pledge with a higher price.")
+    @Nullable
+    Long maxPricePerMwh;
+
+    @Option(names = "--zones", paramLabel = "ZONE", split = ",", description = "Refuse a pledge from any other zone.")
+    List<String> zones = new ArrayList<>();
+
+    @Option(
+            names = "--standby",
+            paramLabel = "POWER",
+            converter = Quantities.PositivePowerConverter.class,
+            description = "Keep this much of what the cap leaves out, to replace plants that decline or are silent.")
+    long standbyKw;
+
+    @Option(
+            names = "--required",
+            paramLabel = "POWER",
+            converter = Quantities.PositivePowerConverter.class,
+            description = "Stand down if less than this remains, until 30s before the window.")
+    long requiredKw;
+
+    @Option(
+            names = "--acknowledge-within",
+            paramLabel = "DURATION",
+            converter = EmptyValues.PositiveDurationConverter.class,
+            description = "Decline an effect that is not acknowledged in this time.")
+    Duration acknowledgeWithin = Duration.ZERO;
+
+    @Option(
             names = "--skip-firm-confirmation",
             description = "Close one round trip sooner, at the risk of counting a plant that is cut off.")
     boolean skipFirmConfirmation;
@@ -85,7 +120,15 @@ public final class OpenCommand extends RoundCommand {
                 .setProduct(product)
                 .addAllAudience(audience)
                 .setGraceMillis(grace.toMillis())
+                .setMaxKw(maxKw)
+                .addAllZones(zones)
+                .setStandbyKw(standbyKw)
+                .setRequiredKw(requiredKw)
+                .setAcknowledgeWithinMillis(acknowledgeWithin.toMillis())
                 .setConfirmFirmPledges(!skipFirmConfirmation);
+        if (maxPricePerMwh != null) {
+            terms.setMaxPricePerMwh(maxPricePerMwh);
+        }
         if (decideBy != null) {
             terms.setDecideByMillis(times.resolveMillis("--decide-by", decideBy));
         }

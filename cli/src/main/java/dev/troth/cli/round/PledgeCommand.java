@@ -51,6 +51,9 @@ public final class PledgeCommand extends RoundCommand {
             description = "In a capped round, the merit-order price in minor currency units.")
     long pricePerMwh;
 
+    @Option(names = "--standby", description = "If the cap leaves it out, let the round hold it and call it later.")
+    boolean standby;
+
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
 
@@ -67,6 +70,7 @@ public final class PledgeCommand extends RoundCommand {
                 .setEscrow(shared ? Escrow.ESCROW_SHARED : Escrow.ESCROW_FIRM)
                 .setReplaces(replaced == null ? "" : resolveId(replaced))
                 .setMinKw(minKw)
+                .setStandby(standby)
                 .setPricePerMwh(pricePerMwh);
         conditions.buildCondition(getOrganizationId()).ifPresent(terms::setCondition);
         return printPledge(await(client.submitPledge(SubmitPledgeRequest.newBuilder()

@@ -1,6 +1,8 @@
 package dev.troth.cli.round;
 
 import static dev.troth.cli.common.Quantities.formatPower;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.Table;
@@ -8,7 +10,9 @@ import dev.troth.cli.common.Text;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import dev.troth.proto.StandDown;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Times;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -28,7 +32,10 @@ public final class RoundText {
                         + target);
             case ROUND_STATUS_ABORTED -> {
                 line.append(formatEnum(round.getAbortReason()));
-                if (round.getShortfallKw() > 0) {
+                if (round.getSmallestSelectionKw() > 0) {
+                    line.append(", the smallest selection that meets " + target + " has "
+                            + formatPower(round.getSmallestSelectionKw()) + ", above the maximum");
+                } else if (round.getShortfallKw() > 0) {
                     line.append(", " + formatPower(round.getShortfallKw()) + " short of " + target);
                 }
             }
@@ -44,7 +51,7 @@ public final class RoundText {
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
         }
-        line.append(formatWarnings(round));
+        line.append(formatStandDown(round)).append(formatWarnings(round));
         return Text.sanitize(line.toString());
     }
 
@@ -53,8 +60,21 @@ public final class RoundText {
         if (!round.hasRemainingKw()) {
             return "";
         }
-        boolean isBelowTarget = round.getRemainingKw() < round.getTerms().getTargetKw();
+        boolean isBelowTarget = !round.hasStandDown()
+                && round.getRemainingKw() < round.getTerms().getTargetKw();
         return " (" + formatPower(round.getRemainingKw()) + " remain" + (isBelowTarget ? ", BELOW TARGET)" : ")");
+    }
+
+    static String formatStandDown(Round round) {
+        if (!round.hasStandDown()) {
+            return "";
+        }
+        StandDown order = round.getStandDown();
+        return "; STAND-DOWN at " + Times.formatTime(order.getAtMillis())
+                + (order.getEndedBy().isEmpty() ? "" : " by " + order.getEndedBy()) + " (" + order.getReason() + ")"
+                + (round.getStandDownUnconfirmedCount() == 0
+                        ? ""
+                        : ", not confirmed by " + String.join(", ", round.getStandDownUnconfirmedList()));
     }
 
     /** Returns nothing unless a warning is in force. */
@@ -79,6 +99,16 @@ public final class RoundText {
     static void print(Round round, String organizationId, PrintWriter out) {
         out.println(summarize(round, organizationId));
         out.println(Text.formatTerms(round.getTerms()));
+        if (!round.getOpenedBy().isEmpty()) {
+            out.println(Text.sanitize("Opened by " + round.getOpenedBy()
+                    + (round.getCancelledBy().isEmpty() ? "" : ", cancelled by " + round.getCancelledBy())));
+        }
+        if (round.getTerms().getStandbyKw() > 0
+                && round.getCommittedKw() > 0
+                && round.getPledgedBy().isEmpty()) {
+            out.println("Standby: " + formatPower(round.getCalledKw()) + " called, "
+                    + formatPower(round.getAvailableStandbyKw()) + " available");
+        }
         if (round.hasAssuredKw()) {
             out.println(formatAssured(round));
         }
@@ -122,6 +152,7 @@ public final class RoundText {
                         calledKw > 0 && calledKw < pledge.getTerms().getKw()
                                 ? "called for " + formatPower(calledKw)
                                 : "",
+                        pledge.getCalled() ? "called from standby" : "",
                         pledge.getTakenByCount() > 0 ? "taken by " + String.join(", ", pledge.getTakenByList()) : "",
                         pledge.getReplacedBy().isEmpty() ? "" : "replaced by " + pledge.getReplacedBy(),
                         pledge.getChangePending() ? "change pending" : "",
@@ -130,7 +161,9 @@ public final class RoundText {
                         pledge.getConditionLost() ? "CONDITION LOST" : "",
                         pledge.getLate() ? "effect late" : "",
                         pledge.getReason(),
-                        formatEnum(pledge.getEffectResponse()))
+                        formatEnum(pledge.getEffectResponse()),
+                        formatEnum(pledge.getDeclineCause()),
+                        pledge.getDeclineReason())
                 .filter(detail -> !detail.isEmpty())
                 .collect(Collectors.joining("; "));
     }

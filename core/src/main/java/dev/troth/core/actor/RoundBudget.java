@@ -61,6 +61,6 @@ public final class RoundBudget {
     }
 
     public static long estimateBytes(RoundTerms terms) {
-        return ROUND_BYTES + (long) AUDIENCE_ENTRY_BYTES * terms.getAudienceCount();
+        return ROUND_BYTES + (long) AUDIENCE_ENTRY_BYTES * (terms.getAudienceCount() + terms.getZonesCount());
     }
 }

@@ -55,6 +55,16 @@ public final class Solver {
         return new PackingSearch(graph, state, _ -> true).search(preferredOrder);
     }
 
+    /** Returns a solver for the same pledges whose cap rule aims at {@code capKw}. */
+    public Solver withCap(long capKw) {
+        return new Solver(terms.toBuilder().setCapKw(capKw).build(), graph);
+    }
+
+    /** Requires a round with a cap. */
+    public StandbyOrder createStandbyOrder() {
+        return new StandbyOrder(graph);
+    }
+
     /** Returns the pledged kW of the {@code members} whose product is the round's. */
     public long getTotalKw(BitSet members) {
         long totalKw = 0;

@@ -13,8 +13,8 @@ record CappedSelection(Selector.Result selected, Selection called) {
     /** If a surplus pledge has excluded another pledge of its claim, this selects again with the surplus one last. */
     static CappedSelection applyCap(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
         Selections selections = round.getClosingState().getSelections();
-        Function<Selector.Result, CappedSelection> capRule = result ->
-                new CappedSelection(result, selections.getSolver().select(result.members(), fresh, home.blockRules()));
+        Function<Selector.Result, CappedSelection> capRule =
+                result -> new CappedSelection(result, selections.applyCap(result.members(), fresh, home.blockRules()));
         CappedSelection best = capRule.apply(selected);
         CappedSelection latest = best;
         BitSet demoted = new BitSet();

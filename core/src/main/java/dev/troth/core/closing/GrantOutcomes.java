@@ -3,6 +3,7 @@ package dev.troth.core.closing;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
 import static dev.troth.proto.Disposition.DISPOSITION_ROUND_ABORTED;
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
@@ -68,11 +69,15 @@ public final class GrantOutcomes {
         Selection called = capped.called();
         BitSet members = called.getMembers();
         BitSet deferred = outcome.findDeferred(called, members, fresh);
+        BitSet standby = selectStandby(called, finalSet, fresh);
+        if (!standby.isEmpty()) {
+            outcome.setStale(PledgeSets.subtract(members, fresh));
+        }
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (members.get(index)) {
                 outcome.addCommitted(index, called.getCalledKw(index), deferred.get(index));
             } else if (finalSet.get(index)) {
-                outcome.add(index, DISPOSITION_SURPLUS);
+                outcome.add(index, standby.get(index) ? DISPOSITION_STANDBY : DISPOSITION_SURPLUS);
             } else if (holding.get(index)
                     && (exceedsLimit(index, Claim::getGrantedKw)
                             || (selected.isSearchLimited() && outcome.holdsBeside(index, solver, finalSet)))) {
@@ -101,8 +106,28 @@ public final class GrantOutcomes {
         if (reason == ABORT_REASON_TARGET_NOT_MET) {
             summary.setShortfallKw(round.getTargetKw() - solver.getTotalKw(attainable.members()));
             outcome.setSearchLimited(attainable.isSearchLimited());
+            if (summary.getShortfallKw() <= 0) {
+                // Only max_kw prevents a selection, so nothing that is pledged can be used.
+                BitSet members = attainable.members();
+                outcome.setSmallestSelectionKw(round.getClosingState()
+                        .getSelections()
+                        .applyCap(members, members, home.blockRules())
+                        .getTotalKw());
+                summary.setShortfallKw(round.getTargetKw());
+            }
         }
         return outcome.build(summary, home.nowMillis());
+    }
+
+    private BitSet selectStandby(Selection called, BitSet finalSet, BitSet fresh) {
+        long standbyKw = round.getTerms().getStandbyKw();
+        if (standbyKw == 0) {
+            return new BitSet(0);
+        }
+        BitSet consenting = PledgeSets.filter(
+                PledgeSets.subtract(PledgeSets.intersect(finalSet, fresh), called.getMembers()),
+                index -> round.getPledges().parseOffer(index).getTerms().getStandby());
+        return solver.createStandbyOrder().selectRetained(called, consenting, standbyKw);
     }
 
     private void addExcluded(int index, Disposition dispositionIfUnmet, BitSet members) {

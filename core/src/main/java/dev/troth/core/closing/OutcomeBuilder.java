@@ -40,6 +40,8 @@ public final class OutcomeBuilder {
     private int reasonCount;
     private int takenCount;
     private boolean searchLimited;
+    private List<Integer> staleNumbers = List.of();
+    private long smallestSelectionKw;
     /** Creating an explainer takes linear time, so each set of pledges gets one. */
     private final IdentityHashMap<BitSet, Explainer> explainers = new IdentityHashMap<>(2);
 
@@ -148,6 +150,14 @@ public final class OutcomeBuilder {
         }
     }
 
+    void setStale(BitSet stale) {
+        staleNumbers = stale.stream().mapToObj(index -> index + 1).toList();
+    }
+
+    void setSmallestSelectionKw(long kw) {
+        smallestSelectionKw = kw;
+    }
+
     void setSearchLimited(boolean isLimited) {
         searchLimited = isLimited;
     }
@@ -158,6 +168,8 @@ public final class OutcomeBuilder {
                         .setSummary(summary.setDecidedAtMillis(nowMillis))
                         .setDispositions(dispositions)
                         .setSearchLimited(searchLimited)
+                        .addAllStaleNumbers(staleNumbers)
+                        .setSmallestSelectionKw(smallestSelectionKw)
                         .addAllConditionInputs(conditionInputs))
                 .build();
     }

@@ -1,12 +1,15 @@
 package dev.troth.core.closing;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Rules;
 import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class Selections {
     /** One evaluation has at most this many different inputs. */
     private static final int MAX_CACHED_COUNT = 5;
+
+    // The work that a run of the cap rule is charged, and what a run that finds no fit is charged in addition.
+    private static final long CAP_RULE_STEPS_PER_NODE = 16;
+    private static final long FAILED_CAP_RULE_STEPS = 200_000;
 
     private record Input(LongBuffer limitsKw, BitSet carrying) {}
 
@@ -56,7 +63,7 @@ final class Selections {
         long[] limitsKw = listLimits(limitKw);
         Selector.Result result = results.computeIfAbsent(
                 new Input(LongBuffer.wrap(limitsKw), PledgeSets.intersect(carrying, active)),
-                input -> selector.select(active, claimIndex -> limitsKw[claimIndex], input.carrying()));
+                input -> selectWithinMaximum(limitsKw, input.carrying(), home.blockRules()));
         if (results.size() > MAX_CACHED_COUNT) {
             results.pollFirstEntry();
         }
@@ -70,6 +77,45 @@ final class Selections {
         Selector.Result result = createSelector(demoted).select(active, claimIndex -> limitsKw[claimIndex], carrying);
         home.searchSteps().accept(result.stepCount());
         return result;
+    }
+
+    /** Runs the cap rule. If its result exceeds {@code max_kw}, this runs it again with that as the cap. */
+    Selection applyCap(BitSet members, BitSet carrying, Rules blockRules) {
+        Selection called = solver.select(members, carrying, blockRules);
+        long maxKw = round.getTerms().getMaxKw();
+        return maxKw > round.getTerms().getCapKw() && called.getTotalKw() > maxKw
+                ? solver.withCap(maxKw).select(members, carrying, blockRules)
+                : called;
+    }
+
+    /** A selection meets the target only if the cap rule can bring it down to {@code max_kw}. */
+    private Selector.Result selectWithinMaximum(long[] limitsKw, BitSet carrying, Rules blockRules) {
+        IntToLongFunction limits = claimIndex -> limitsKw[claimIndex];
+        Selector.Result first = selector.select(active, limits, carrying);
+        long maxKw = round.getTerms().getMaxKw();
+        if (maxKw == 0 || !first.meetsTarget() || solver.getTotalKw(first.members()) <= maxKw) {
+            return first;
+        }
+        long stepCount = first.stepCount() + CAP_RULE_STEPS_PER_NODE * solver.getSize();
+        if (applyCap(first.members(), carrying, blockRules).getTotalKw() <= maxKw) {
+            return new Selector.Result(first.members(), true, first.isSearchLimited(), stepCount);
+        }
+        stepCount += FAILED_CAP_RULE_STEPS;
+        BitSet fitting = selector.solveFitting(active, limits);
+        if (fitting.equals(first.members())) {
+            return new Selector.Result(first.members(), false, first.isSearchLimited(), stepCount);
+        }
+        // A pledge that fits under max_kw may have lost its claim's capacity to one that does not.
+        BitSet preferred = applyCap(fitting, carrying, blockRules).getMembers();
+        Selector.Result second =
+                createSelector(PledgeSets.subtract(fitting, preferred)).select(active, limits, carrying);
+        boolean fits = second.meetsTarget()
+                && applyCap(second.members(), carrying, blockRules).getTotalKw() <= maxKw;
+        return new Selector.Result(
+                fits ? second.members() : first.members(),
+                fits,
+                !fits || second.isSearchLimited(),
+                stepCount + second.stepCount() + 2 * FAILED_CAP_RULE_STEPS);
     }
 
     /** Returns the pledges that some outcome may still commit. Those of one claim need not fit together. */

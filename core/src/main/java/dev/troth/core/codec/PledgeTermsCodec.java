@@ -37,6 +37,7 @@ public final class PledgeTermsCodec {
         return terms.hasCondition()
                 || !terms.getReplaces().isEmpty()
                 || terms.getMinKw() != 0
-                || terms.getPricePerMwh() != 0;
+                || terms.getPricePerMwh() != 0
+                || terms.getStandby();
     }
 }

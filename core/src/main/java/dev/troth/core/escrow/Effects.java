@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
@@ -69,6 +70,23 @@ final class Effects {
         withheld = LostConditions.findLost(round, accepted, committedKw, totalKw, inputs, OwnPledge::isDeclined);
     }
 
+    /** As the other overload, after the outcome. */
+    void withholdLostEffects() {
+        List<OwnPledge> accepted = round.getPledges().listPledges().stream()
+                .filter(OwnPledge::wasAccepted)
+                .toList();
+        withholdLostEffects(
+                accepted,
+                position -> accepted.get(position).getCommittedKw(),
+                Objects.requireNonNull(round.getOutcome()).getCommittedKw(),
+                round.getConditionInputs());
+    }
+
+    /** Bases the lower bound of the notices on {@code reportedKw}. Call it before any change is added. */
+    void limitRemainingKw(long reportedKw) {
+        minRemainingKw = Math.max(0, reportedKw - round.getUncertainKw());
+    }
+
     void addResolution(OwnPledge pledge, PledgeEvent.Resolved resolution, BlockContext block) {
         addEvent(pledge, resolution);
         if (resolution.disposition() != DISPOSITION_COMMITTED) {
@@ -93,6 +111,9 @@ final class Effects {
     /** Adds the response of an agent or an operator to a committed pledge. */
     void addResponse(OwnPledge pledge, EffectResponded response, BlockContext block) {
         addEvent(pledge, new PledgeEvent.Responded(response));
+        if (response.getCause() == DECLINE_CAUSE_STAND_DOWN) {
+            minRemainingKw = 0;
+        }
         if (response.getResponse() == EFFECT_RESPONSE_DECLINED && block.rules().has(Feature.EFFECT_NOTICES)) {
             addCancellation(pledge, NOTICE_REASON_DECLINED, pledge.getCommittedKw());
         }
@@ -141,6 +162,7 @@ final class Effects {
                 if (pledge.isEffectIssued()
                         && !pledge.isDeclined()
                         && !pledge.hasLostCondition()
+                        && !pledge.isSet(PledgeField.TARGET_LOSS_NOTIFIED)
                         && !lostIndexes.get(pledge.getIndex())) {
                     addNotice(pledge, NOTICE_REASON_TARGET_LOST);
                 }
@@ -157,6 +179,12 @@ final class Effects {
                             .setResponse(EFFECT_RESPONSE_EXPIRED)
                             .build()));
             addCancellation(pledge, NOTICE_REASON_EXPIRED, kw);
+            return;
+        }
+        if (block.timeMillis() >= round.getStandDownMillis()) {
+            addEvent(pledge, new PledgeEvent.Responded(DeclineTimers.createStandDownResponse(round)));
+            addCancellation(pledge, NOTICE_REASON_DECLINED, kw);
+            minRemainingKw = 0;
             return;
         }
         if (withheld != null && withheld.indexes().get(pledge.getIndex())) {

@@ -149,8 +149,20 @@ final class EscrowRecorder {
             }
         }
         recordChanges(round, decision.pledgeChanges());
+        if (round.getTerms().getStandbyKw() != 0) {
+            output.warnings().addAll(round.getWarningState().listForCall(round, decision.pledgeChanges()));
+        }
         for (ParticipationEvent event : decision.participationEvents()) {
             messages.sendMessages(round, event, log.getTimeMillis());
+        }
+    }
+
+    /** Records declines of committed pledges that no command caused. */
+    void recordDeclines(Participation round, List<PledgeChange> changes) {
+        recordChanges(round, changes);
+        if (log.getTimeMillis() < round.getStandDownMillis()
+                && mayHaveLostDependents(round, changes.getFirst().pledge())) {
+            declinedRounds.add(round);
         }
     }
 
@@ -249,8 +261,10 @@ final class EscrowRecorder {
     private void recordEvent(Participation round, OwnPledge pledge, PledgeEvent event) {
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
-        appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
-        if (resources.applyEvent(resource, pledge, event, log.getHeight(), log.getRules())) {
+        boolean wasStandby = pledge.isStandby();
+        long sequence = appendEvent(
+                resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
+        if (resources.applyEvent(resource, pledge, event, sequence, log.getHeight(), log.getRules())) {
             resources.updateIndexes(resource);
         }
         locks.requestPass(resource, log.getTimeMillis());
@@ -264,7 +278,7 @@ final class EscrowRecorder {
                 }
                 output.answeredPledges().add(pledge.toView());
             }
-            case PledgeEvent.Resolved _ -> addSubjectUsage(round, pledge, -1);
+            case PledgeEvent.Resolved _ when !wasStandby -> addSubjectUsage(round, pledge, -1);
             case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
             case PledgeEvent.LockStateChanged(LockChanged change)
             when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();

@@ -1,5 +1,7 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
+
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.validation.Limits;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the two messages that lower a grant, the request and the outcome, and decides their events. */
 final class GrantDecisions {
-    /** What an outcome commits of one grant. */
+    /** What an outcome commits of one grant, or retains as standby. */
     private static final class Usage {
         final Grant grant;
         long committedKw;
@@ -82,7 +84,9 @@ final class GrantDecisions {
         usages.forEach(usage -> usageByResource.put(usage.grant.resource.getNumber(), usage));
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
-            long committedKw = resolutions.get(position).committedKw();
+            PledgeEvent.Resolved resolution = resolutions.get(position);
+            long committedKw =
+                    resolution.disposition() == DISPOSITION_STANDBY ? pledge.getKw() : resolution.committedKw();
             if (committedKw == 0 || !pledge.isShared()) {
                 continue;
             }

@@ -2,11 +2,13 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.validation.Limits;
 import dev.troth.proto.ConditionInputs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the committed pledges whose conditions this organization's own declines have made false, before the home's Notice
@@ -25,6 +27,36 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
      * @param totalKw the outcome's committed kW
      */
     static LostConditions findLost(
+            Participation round,
+            List<OwnPledge> accepted,
+            IntToLongFunction committedKw,
+            long totalKw,
+            ConditionInputs inputs,
+            Predicate<OwnPledge> isDeclined) {
+        if (round.getTerms().getStandbyKw() == 0) {
+            return solve(round, accepted, committedKw, totalKw, inputs, isDeclined);
+        }
+        // A call may restore a condition, so only one that is false whatever the home calls is lost.
+        long[] possibleKw = IntStream.range(0, accepted.size())
+                .mapToLong(position -> {
+                    OwnPledge pledge = accepted.get(position);
+                    return !pledge.isWithdrawn()
+                                    && pledge.hasOptions()
+                                    && pledge.getTerms().getStandby()
+                            ? pledge.getKw()
+                            : committedKw.applyAsLong(position);
+                })
+                .toArray();
+        return solve(
+                round,
+                accepted,
+                position -> possibleKw[position],
+                2 * Limits.MAX_TOTAL_KW,
+                ConditionInputs.getDefaultInstance(),
+                isDeclined);
+    }
+
+    private static LostConditions solve(
             Participation round,
             List<OwnPledge> accepted,
             IntToLongFunction committedKw,

@@ -63,6 +63,10 @@ final class OutcomeContradictions {
             throw new InvalidMessageException(
                     "committed_kw=" + summary.getCommittedKw() + " misses target_kw=" + terms.getTargetKw());
         }
+        if (terms.getMaxKw() != 0 && summary.getCommittedKw() > terms.getMaxKw()) {
+            throw new InvalidMessageException(
+                    "committed_kw=" + summary.getCommittedKw() + " exceeds max_kw=" + terms.getMaxKw());
+        }
         if (summary.getDecidedAtMillis() < terms.getDeadlineMillis()
                 || (terms.getDecideByMillis() != 0 && summary.getDecidedAtMillis() >= terms.getDecideByMillis())) {
             throw new InvalidMessageException("the round is finalized before its deadline or after its decide_by time");

@@ -11,6 +11,7 @@ import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.core.view.RoundUpdates;
 import dev.troth.proto.Announce;
 import dev.troth.proto.DecidedRoundRow;
@@ -122,6 +123,10 @@ public final class ParticipationHost {
             throw new InvalidMessageException("terms_hash is set with kind=ANNOUNCE");
         }
         RoundTerms terms = announce.getTerms();
+        String newerField = RoundOptions.findNewerField(terms, rules);
+        if (newerField != null) {
+            throw new InvalidMessageException(newerField + " does not exist in rules_version=" + rules.getVersion());
+        }
         RoundBudget budget = getBudget(inbound.sender());
         // The home may not have added the newest members yet, so it is allowed the limit of half as many.
         int homeCount = rules.has(Feature.FEDERATION_ROUND_BUDGET) ? memberCount / 2 : 1;

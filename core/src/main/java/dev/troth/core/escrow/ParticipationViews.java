@@ -10,6 +10,7 @@ import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import dev.troth.proto.StandDown;
 import dev.troth.proto.Warning;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,10 @@ public final class ParticipationViews {
         }
         if (round.hasNotice()) {
             view.setRemainingKw(round.getRemainingKw());
+        }
+        StandDown standDown = round.findStandDown();
+        if (standDown != null) {
+            view.setStandDown(standDown);
         }
         WarningState state = round.getWarningState();
         Warning warning = state.warning();

@@ -18,6 +18,7 @@ import dev.troth.core.actor.Refusals;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Escrow;
@@ -80,6 +81,11 @@ final class PledgeCommands {
         Participation round = rounds.find(request.getRoundId());
         if (round == null) {
             return refuse(Refusals.createUnknownRoundError(request.getRoundId()));
+        }
+        ApiError excluded = RoundOptions.checkPledge(
+                round.getTerms(), round.getRules(), terms, resource.getProduct(), resource.getZone());
+        if (excluded != null) {
+            return refuse(excluded);
         }
         if (terms.hasCondition()) {
             String problem = ReferenceChecks.findProblem(

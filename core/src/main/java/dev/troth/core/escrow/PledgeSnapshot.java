@@ -73,6 +73,9 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setConditionLost(hasLostCondition())
                 .setEffectIssued(isEffectIssued())
                 .setLate(isLate())
+                .setCalled(details.getDispositionDetail().getCalled())
+                .setDeclineCause(details.getDeclineCause())
+                .setDeclineReason(details.getDeclineReason())
                 .setOtherProduct(isSet(PledgeField.OTHER_PRODUCT));
         if (!details.hasRefusal()) {
             return view.build();

@@ -74,12 +74,22 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return get(PledgeField.HELD_KW);
     }
 
+    final boolean isStandby() {
+        return get(PledgeField.DISPOSITION) == Disposition.DISPOSITION_STANDBY_VALUE;
+    }
+
+    /** Returns whether the pledge is committed, and is neither declined nor expired. */
+    final boolean isDeclinable() {
+        return isCommitted() && !isDeclined() && !isExpired();
+    }
+
+    /** Returns whether other rounds can claim the same capacity. That ends when the pledge is retained as standby. */
     final boolean isShared() {
-        return isSet(PledgeField.SHARED);
+        return isSet(PledgeField.SHARED) && !isSet(PledgeField.RETAINED);
     }
 
     public final Escrow getEscrow() {
-        return isShared() ? ESCROW_SHARED : ESCROW_FIRM;
+        return isSet(PledgeField.SHARED) ? ESCROW_SHARED : ESCROW_FIRM;
     }
 
     public final PledgeStatus getStatus() {
@@ -212,7 +222,10 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
     /** Returns whether the pledge awaits no further message from the home. */
     final boolean isFinished() {
         return hasStatus(PledgeStatus.PLEDGE_STATUS_REFUSED_VALUE)
-                || (isSet(PledgeField.DISPOSITION) && !isDeferred() && !isWithdrawalPending());
+                || (isSet(PledgeField.DISPOSITION)
+                        && !isDeferred()
+                        && !(isStandby() && !isDeclined())
+                        && !isWithdrawalPending());
     }
 
     final long get(PledgeField field) {

@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
@@ -52,6 +53,14 @@ final class Resolutions {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " has an unknown disposition");
             }
+            if (disposition == DISPOSITION_STANDBY
+                    && (!finalized
+                            || pledge.isWithdrawn()
+                            || round.getTerms().getStandbyKw() == 0
+                            || !pledge.getTerms().getStandby())) {
+                throw new InvalidMessageException(
+                        "pledge number=" + pledge.getNumber() + " cannot be retained as standby");
+            }
             DispositionDetail detail = null;
             if (detailCount < dispositions.getDetailsCount()
                     && dispositions.getDetails(detailCount).getNumber() == pledge.getNumber()) {
@@ -70,7 +79,7 @@ final class Resolutions {
     }
 
     /** Returns the kW to commit. A {@code calledKw} of 0 means the whole pledge. */
-    private static long checkCommitment(Participation round, OwnPledge pledge, long calledKw, boolean finalized)
+    static long checkCommitment(Participation round, OwnPledge pledge, long calledKw, boolean finalized)
             throws InvalidMessageException {
         long committedKw = calledKw == 0 ? pledge.getKw() : calledKw;
         String problem;
@@ -99,6 +108,9 @@ final class Resolutions {
 
     private static DispositionDetail requireValid(DispositionDetail detail) throws InvalidMessageException {
         Holders.requireValid(detail.getTakenByList());
+        if (detail.getCalled()) {
+            throw new InvalidMessageException("an outcome has called=true");
+        }
         if (detail.getReason().length() > Limits.MAX_TEXT_LENGTH) {
             throw new InvalidMessageException("reason is longer than " + Limits.MAX_TEXT_LENGTH + " characters");
         }

@@ -137,8 +137,13 @@ public final class Resources {
     }
 
     /** Applies a later event of {@code pledge}, and returns the result of {@link ResourceActor#applyEvent}. */
-    boolean applyEvent(ResourceActor resource, OwnPledge pledge, PledgeEvent event, long height, Rules rules) {
+    boolean applyEvent(
+            ResourceActor resource, OwnPledge pledge, PledgeEvent event, long sequence, long height, Rules rules) {
         boolean changesHoldings = resource.applyEvent(pledge, event, height, rules);
+        if (event instanceof PledgeEvent.Resolved && pledge.isStandby()) {
+            resource.retainStandby(pledge, sequence);
+            return true;
+        }
         if (event instanceof PledgeEvent.Responded
                 && pledge.isDeclined()
                 && pledge.isCommitted()

@@ -61,6 +61,9 @@ final class Responses {
             effects.addResponse(pledge, response, block);
             return new CommandDecision.ChangePledge(round, effects.getChanges());
         }
+        if (pledge.isStandby()) {
+            return changePledge(round, pledge, new PledgeEvent.Responded(response));
+        }
         if (round.getOutcome() != null
                 || pledge.isWithdrawn()
                 || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_REFUSED) {

@@ -101,7 +101,8 @@ final class RoundPledges extends PledgePages {
     /** Call it once for each pledge, when its fields are set. */
     void countBytes(OwnPledge pledge) {
         byteCount += EscrowMemory.estimatePledgeBytes(
-                pledge.isShared(), pledge.get(PledgeField.NAME_LENGTH) + pledge.get(PledgeField.OPTIONS_LENGTH));
+                pledge.isSet(PledgeField.SHARED),
+                pledge.get(PledgeField.NAME_LENGTH) + pledge.get(PledgeField.OPTIONS_LENGTH));
     }
 
     /** Returns the estimated memory of the pledges. */

@@ -6,6 +6,8 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_HOME_UNREACHABLE;
 import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
 
+import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Warning;
@@ -13,6 +15,8 @@ import dev.troth.proto.WarningReason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +70,20 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
 
     private static boolean isCancelled(OwnPledge pledge) {
         return pledge.isDeclined() || pledge.isExpired() || pledge.hasLostCondition();
+    }
+
+    /** Returns the entries that are in force for the effects that a call has just issued. */
+    List<EffectWarning> listForCall(Participation round, List<PledgeChange> changes) {
+        Set<String> calledIds = changes.stream()
+                .filter(change -> change.event() instanceof PledgeEvent.Issued
+                        && change.pledge().isSet(PledgeField.RETAINED))
+                .map(change -> change.pledge().getId())
+                .collect(Collectors.toSet());
+        return calledIds.isEmpty()
+                ? List.of()
+                : listChanges(round, new WarningState(null, false)).stream()
+                        .filter(entry -> calledIds.contains(entry.getEffectId()))
+                        .toList();
     }
 
     private WarningReason findReason(Participation round, int number) {

@@ -90,6 +90,7 @@ final class Dispatcher {
     }
 
     void fireTimers() {
+        actors.escrow.declineDueEffects(BASE_TIMER_WORK);
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
         if (input.isBehindStall()) {
@@ -193,6 +194,9 @@ final class Dispatcher {
 
     /** Returns the id of the round that {@code command} looks up, or an empty string. */
     private String getNamedRoundId(Command command) {
+        if (command.hasEndRound()) {
+            return command.getEndRound().getRoundId();
+        }
         if (!command.hasOpenRound()) {
             return command.hasCancelRound()
                     ? command.getCancelRound().getRoundId()
@@ -242,6 +246,10 @@ final class Dispatcher {
                         actors.rounds.cancelRound(
                                 caller, command.getCancelRound().getRoundId()),
                         command.getCancelRound().getRoundId());
+            case END_ROUND ->
+                describeRound(
+                        actors.rounds.endRound(caller, command.getEndRound()),
+                        command.getEndRound().getRoundId());
             case REGISTER_TOKEN -> organization.registerToken(caller, command.getRegisterToken());
             case REVOKE_TOKEN -> organization.revokeToken(caller, command.getRevokeToken());
             case CHANGE_KEY_SET -> organization.changeKeySet(caller, command.getChangeKeySet());

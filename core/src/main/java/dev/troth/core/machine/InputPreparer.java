@@ -77,7 +77,16 @@ final class InputPreparer {
 
     static boolean isAddressedToHome(StreamMessage message) {
         return switch (message.getKindCase()) {
-            case OFFER, WITHDRAW, VOTES, RECALL, APPLIED, EFFECT_REPORT, CONFIRMED, ACTIVATED, GRANT_REPORTS -> true;
+            case OFFER,
+                    WITHDRAW,
+                    VOTES,
+                    RECALL,
+                    APPLIED,
+                    EFFECT_REPORT,
+                    CONFIRMED,
+                    ACTIVATED,
+                    GRANT_REPORTS,
+                    STAND_DOWN_CONFIRMED -> true;
             case ANNOUNCE,
                     PLEDGE_ANSWER,
                     WITHDRAW_ANSWER,
@@ -91,6 +100,10 @@ final class InputPreparer {
                     NOTICE,
                     WARNING,
                     CONDITIONAL_KW,
+                    STANDBY_CALL,
+                    STANDBY_RELEASE,
+                    STAND_DOWN,
+                    ACKNOWLEDGEMENT_TIMEOUT,
                     GRANT_REQUESTS,
                     CONTROL,
                     PROBE,

@@ -76,6 +76,9 @@ public final class AcceptedRange implements PledgeRange {
                 .addAllTakenBy(state.getDetail().getTakenByList())
                 .setReason(state.getDetail().getReason())
                 .setEffectResponse(state.getEffectResponse())
+                .setCalled(state.getDetail().getCalled())
+                .setDeclineCause(state.getDeclineCause())
+                .setDeclineReason(state.getDeclineReason())
                 .setOtherProduct(!chunk.hasFlag(index % CAPACITY, PledgeChunk.COUNTED))
                 .build();
     }

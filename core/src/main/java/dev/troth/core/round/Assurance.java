@@ -22,6 +22,10 @@ final class Assurance {
         warning = row.hasWarning() ? row.getWarning() : null;
     }
 
+    void recordCall(int pledgeCount) {
+        unreportedCount += pledgeCount;
+    }
+
     /** Records the first report about a committed pledge. */
     void recordReport(int index, boolean isLateAcknowledgement) {
         unreportedCount--;

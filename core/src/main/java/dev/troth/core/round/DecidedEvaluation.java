@@ -43,7 +43,7 @@ final class DecidedEvaluation {
         if (!settlement.getDeferred().isEmpty()) {
             return decideActivation();
         }
-        return round.isSettled() || !settlement.isComplete()
+        return round.isSettled() || !settlement.isComplete() || round.hasPendingContingency()
                 ? null
                 : round.newLinkedEvent()
                         .setSettled(RoundSettled.getDefaultInstance())

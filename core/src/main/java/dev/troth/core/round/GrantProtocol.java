@@ -20,7 +20,10 @@ enum GrantProtocol implements RoundProtocol {
     @Override
     public @Nullable RoundEvent decideNextEvent(RoundActor round, HomeContext home) {
         if (round.getOutcome() != null) {
-            return new DecidedEvaluation(round, home.freshness()).decideNextEvent();
+            Contingency contingency = round.findContingency();
+            RoundEvent event =
+                    contingency == null ? null : new ContingencyRules(round, contingency, home).decideNextEvent();
+            return event != null ? event : new DecidedEvaluation(round, home.freshness()).decideNextEvent();
         }
         return home.nowMillis() < round.getDeadlineMillis()
                 ? EarlyGrants.decideNextEvent(round, home)
@@ -30,7 +33,13 @@ enum GrantProtocol implements RoundProtocol {
     @Override
     public Wait beginWait(RoundActor round, HomeContext home, PeerProbes probes) {
         if (round.getOutcome() != null) {
-            return new DecidedEvaluation(round, home.freshness()).beginWait(probes);
+            Wait wait = new DecidedEvaluation(round, home.freshness()).beginWait(probes);
+            Contingency contingency = round.findContingency();
+            return contingency == null
+                    ? wait
+                    : new Wait(
+                            Math.min(wait.untilMillis(), new ContingencyRules(round, contingency, home).beginWait()),
+                            wait.awaitedPeers());
         }
         return round.isOpen() ? EarlyGrants.beginWait(round, home, probes) : ClosingWait.beginWait(round, home, probes);
     }

@@ -12,6 +12,8 @@ import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
+import dev.troth.core.validation.RoundOptions;
+import dev.troth.core.validation.ViewText;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Escrow;
@@ -72,6 +74,17 @@ public final class RoundAdmission {
                 return Refusals.refuse(
                         ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
             }
+        }
+        String newerField = RoundOptions.findNewerField(terms, rules);
+        if (newerField != null) {
+            List<String> olderIds = audience.getOrganizationIds().stream()
+                    .filter(id -> !streams.selectCommonRules(log.getRules(), List.of(id))
+                            .has(Feature.CONTINGENCIES))
+                    .toList();
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    newerField + " needs rules version 4 in the whole audience; upgrade or leave out "
+                            + ViewText.truncate(String.join(", ", olderIds)));
         }
         long minSpanMillis = Limits.MIN_CLOSING_MILLIS + Limits.DELIVERY_MARGIN_MILLIS;
         long earliestEndMillis = terms.getDeadlineMillis() + minSpanMillis;

@@ -178,7 +178,9 @@ final class RoundTimers {
 
     /** Returns whether a timeout runs that a discontinuity would restart. */
     static boolean needsHeartbeat(RoundActor round, Rules blockRules) {
+        Contingency contingency = round.findContingency();
         return isGraceRunning(round)
+                || (contingency != null && !contingency.getAwaited().isEmpty())
                 || (blockRules.has(Feature.CONFIRMATION_GRACE)
                         && round.hasClosing()
                         && ConfirmationRules.isAwaiting(round));

@@ -20,7 +20,14 @@ public final class RoundViews {
     public static void describeRound(RoundActor round, Round.Builder view) {
         view.setPledgedKw(round.getPledgedKw())
                 .setPledgeCount(round.getPledges().size())
+                .setOpenedBy(round.getOpenerSubject())
+                .setCancelledBy(round.getCancelledBy())
+                .setSmallestSelectionKw(round.getSmallestSelectionKw())
                 .setSettled(round.isSettled());
+        Contingency contingency = round.findContingency();
+        if (contingency != null) {
+            contingency.describeRound(round.getAudience(), view);
+        }
         Audience audience = round.getAudience();
         AcceptedPledges pledges = round.getPledges();
         Settlement settlement = round.getOutcome() == null ? null : round.getSettlement();

@@ -85,6 +85,12 @@ final class Settlement {
         noticeDue = true;
     }
 
+    /** A call changes the kW that remain, so a notice follows it. */
+    void recordCall(BitSet indexes) {
+        activating.or(indexes);
+        noticeDue = true;
+    }
+
     void recordNotice(BitSet newlyLost) {
         lost.or(newlyLost);
         deferred.andNot(newlyLost);

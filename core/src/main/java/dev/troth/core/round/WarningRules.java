@@ -24,11 +24,11 @@ final class WarningRules {
     /** Returns when to call {@link #decideWarning} after a change at {@code nowMillis}. Requires an outcome. */
     static long getEvaluationMillis(RoundActor round, long nowMillis) {
         long timeoutMillis = getTimeoutMillis(round);
-        return nowMillis <= timeoutMillis
-                ? timeoutMillis
-                : nowMillis
-                        + MIN_UPDATE_DELAY_MILLIS
-                        + round.getPledges().estimateSolverWork() / PLEDGES_PER_DELAY_MILLISECOND;
+        return nowMillis <= timeoutMillis ? timeoutMillis : nowMillis + getUpdateDelayMillis(round);
+    }
+
+    static long getUpdateDelayMillis(RoundActor round) {
+        return MIN_UPDATE_DELAY_MILLIS + round.getPledges().estimateSolverWork() / PLEDGES_PER_DELAY_MILLISECOND;
     }
 
     /** Returns null if the round's last warning, or the absence of one, is still accurate. */
@@ -52,7 +52,8 @@ final class WarningRules {
         PledgeSets.forEachNumber(unacknowledged, builder::addUnacknowledgedNumbers);
         PledgeSets.forEachNumber(
                 PledgeSets.subtract(live, PledgeSets.unite(assured, unacknowledged)), builder::addAtRiskNumbers);
-        PledgeSets.forEachNumber(PledgeSets.subtract(selection.getMembers(), live), builder::addCancelledNumbers);
+        PledgeSets.forEachNumber(
+                PledgeSets.subtract(round.selectCommittedOrRetained(), live), builder::addCancelledNumbers);
         Warning warning = builder.build();
         Warning previous = assurance.findWarning();
         boolean isKnown = previous == null ? warning.getUnconfirmedOrganizationsCount() == 0 : previous.equals(warning);

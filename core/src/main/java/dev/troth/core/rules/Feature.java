@@ -32,6 +32,8 @@ public enum Feature {
     GRANT_CLOSING(4),
     /** Announcements have a window at any heap. A full one delays the member's announcement, and refuses no round. */
     DEFERRED_ANNOUNCEMENTS(4),
+    /** A round can have standby and hard limits, and can stand down. Declines have a cause and a reason. */
+    CONTINGENCIES(4),
 
     // These follow the version of the block, in a round of any version. A sender uses their fields only if the
     // receiver has certified that version too.
@@ -156,6 +158,8 @@ public enum Feature {
     SCARCE_ENERGY_CONFLICTS(3),
     /** A budget whose consumed energy version 1 may have discarded counts as overdrawn, for new locks and in views. */
     DISCARDED_ENERGY_OVERDRAWS(3),
+    /** Any operator may cancel a round, not only its opener. */
+    SHARED_CANCELLATION(4),
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2);
 

@@ -42,6 +42,8 @@ public enum Table {
     MONITORED_ROUND(0x15),
     UNREACHABLE_ROUND(0x16),
     MONITORED_HOME(0x17),
+    STAND_DOWN_TIMER(0x1C),
+    ACKNOWLEDGEMENT_TIMER(0x1D),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

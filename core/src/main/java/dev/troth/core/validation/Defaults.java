@@ -17,7 +17,7 @@ public final class Defaults {
 
     private Defaults() {}
 
-    /** Fills in the product, the grace period and firm confirmation, and sorts the audience. An empty one stays empty. */
+    /** Fills in the product, the grace period, firm confirmation and the cap, and sorts the audience and the zones. */
     public static RoundTerms apply(RoundTerms terms) {
         return terms.toBuilder()
                 .setProduct(terms.getProduct().isEmpty() ? PRODUCT : terms.getProduct())
@@ -25,6 +25,9 @@ public final class Defaults {
                 .setConfirmFirmPledges(!terms.hasConfirmFirmPledges() || terms.getConfirmFirmPledges())
                 .clearAudience()
                 .addAllAudience(new TreeSet<>(terms.getAudienceList()))
+                .clearZones()
+                .addAllZones(new TreeSet<>(terms.getZonesList()))
+                .setCapKw(terms.getCapKw() == 0 ? terms.getMaxKw() : terms.getCapKw())
                 .build();
     }
 

@@ -40,6 +40,14 @@ public final class Limits {
     public static final long MAX_ENERGY_PERIOD_MILLIS = 31 * DAY_MILLIS;
     public static final long MAX_GRACE_MILLIS = 3_600_000;
 
+    public static final long MIN_ACKNOWLEDGEMENT_MILLIS = 1_000;
+    public static final long MAX_ACKNOWLEDGEMENT_MILLIS = 900_000;
+
+    /** A home cancels effects without an operator only this long before their start, because controllers poll every 10 s. */
+    public static final long STAND_DOWN_LEAD_MILLIS = 30_000;
+
+    public static final int MAX_ZONES_PER_ROUND = 64;
+
     /** The memory of one home's unsettled rounds, in each organization. It allows 524,288 rounds that name no audience. */
     public static final long MAX_ROUND_BYTES_PER_HOME = 256 << 20;
 

@@ -78,6 +78,44 @@ final class TermsChecks {
         if (terms.getCapKw() != 0) {
             checkRange("cap_kw", terms.getCapKw(), terms.getTargetKw(), Limits.MAX_TOTAL_KW);
         }
+        checkHardLimits(terms);
+        checkContingencies(terms);
+    }
+
+    private static void checkHardLimits(RoundTerms terms) throws InvalidFieldException {
+        if (terms.getMaxKw() != 0) {
+            checkRange(
+                    "max_kw", terms.getMaxKw(), Math.max(terms.getTargetKw(), terms.getCapKw()), Limits.MAX_TOTAL_KW);
+        }
+        checkRange("max_price_per_mwh", terms.getMaxPricePerMwh(), -Limits.MAX_PRICE_PER_MWH, Limits.MAX_PRICE_PER_MWH);
+        checkNames("zones", terms.getZonesList(), Limits.MAX_ZONES_PER_ROUND);
+    }
+
+    private static void checkContingencies(RoundTerms terms) throws InvalidFieldException {
+        checkRange("standby_kw", terms.getStandbyKw(), 0, Limits.MAX_TOTAL_KW);
+        if (terms.getStandbyKw() != 0 && terms.getCapKw() == 0 && terms.getMaxKw() == 0) {
+            throw new InvalidFieldException(
+                    "standby_kw", "needs cap_kw or max_kw, because a round without a cap has no surplus pledges");
+        }
+        checkRange("required_kw", terms.getRequiredKw(), 0, terms.getTargetKw());
+        long earliestStartMillis = terms.getDeadlineMillis() + Limits.STAND_DOWN_LEAD_MILLIS;
+        if (terms.getRequiredKw() != 0 && terms.getWindow().getStartMillis() <= earliestStartMillis) {
+            throw new InvalidFieldException(
+                    "required_kw",
+                    "applies only until " + Limits.STAND_DOWN_LEAD_MILLIS
+                            + " ms before window.start, which must therefore be after "
+                            + Instant.ofEpochMilli(earliestStartMillis));
+        }
+        long withinMillis = terms.getAcknowledgeWithinMillis();
+        if (withinMillis != 0
+                && (withinMillis < Limits.MIN_ACKNOWLEDGEMENT_MILLIS
+                        || withinMillis > Limits.MAX_ACKNOWLEDGEMENT_MILLIS)) {
+            throw new InvalidFieldException(
+                    "acknowledge_within",
+                    "must be from " + Duration.ofMillis(Limits.MIN_ACKNOWLEDGEMENT_MILLIS) + " to "
+                            + Duration.ofMillis(Limits.MAX_ACKNOWLEDGEMENT_MILLIS) + ", but is "
+                            + Duration.ofMillis(withinMillis));
+        }
     }
 
     /** Checks the pledge {@code name}, made by {@code organizationId}. */

@@ -13,6 +13,7 @@ import dev.troth.ledger.key.KeySets;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Command;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OperatorAction;
@@ -83,6 +84,7 @@ public final class Validation {
                 checkNoUnknownField("request", command.getCancelRound());
                 checkOwnId("round_id", command.getCancelRound().getRoundId(), organizationId);
             }
+            case END_ROUND -> checkEnd(command.getEndRound(), organizationId);
             case RESPOND_TO_EFFECT -> checkEffectResponse(command.getRespondToEffect(), organizationId);
             case REGISTER_TOKEN -> checkToken(command.getRegisterToken());
             case REVOKE_TOKEN -> {
@@ -93,6 +95,18 @@ public final class Validation {
             case ADD_ORGANIZATION -> checkOrganization(command.getAddOrganization());
             case RECORD_OPERATOR_ACTION -> checkOperatorAction(command.getRecordOperatorAction());
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");
+        }
+    }
+
+    private static void checkEnd(EndRoundRequest request, String organizationId) throws InvalidFieldException {
+        checkNoUnknownField("request", request);
+        checkOwnId("round_id", request.getRoundId(), organizationId);
+        if (request.getAtMillis() != 0) {
+            FieldChecks.checkTime("at", request.getAtMillis());
+        }
+        checkText("reason", request.getReason());
+        if (request.getReason().isBlank()) {
+            throw new InvalidFieldException("reason", "is required");
         }
     }
 

@@ -67,7 +67,13 @@ final class RebuiltResource {
             assertThat(pledgesByName)
                     .as("pledges in the log of %s", actor.getId())
                     .containsKey(body.getPledgeName());
-            resources.applyEvent(actor, pledgesByName.get(body.getPledgeName()), pledgeEvent, event.getHeight(), rules);
+            resources.applyEvent(
+                    actor,
+                    pledgesByName.get(body.getPledgeName()),
+                    pledgeEvent,
+                    event.getSequence(),
+                    event.getHeight(),
+                    rules);
         } else if (body.hasRecorded()) {
             NewPledge recorded = EscrowEventCodec.decodeNewPledge(body);
             pledgesByName.put(

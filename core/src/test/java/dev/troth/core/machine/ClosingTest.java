@@ -1,6 +1,7 @@
 package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.ADMIN;
+import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -39,6 +40,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
+import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
@@ -235,12 +237,13 @@ class ClosingTest extends Scenario {
     }
 
     @Test
-    void letsOnlyTheOpenerCancelAnUndecidedRound() {
+    void letsOnlyAPermittedOperatorCancelAnUndecidedRound() {
         openRound(ROUND, createRoundTerms(40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 40));
         submitPledge(ROUND, "crossing", createFirm("west:plant", 40));
 
-        assertThat(getRefusal(federation.execute("home", createCaller("other", ROLE_OPERATOR), createCancel(ROUND)))
+        Caller denied = initialRules.has(Feature.SHARED_CANCELLATION) ? AGENT : createCaller("other", ROLE_OPERATOR);
+        assertThat(getRefusal(federation.execute("home", denied, createCancel(ROUND)))
                         .getCode())
                 .isEqualTo(ERROR_CODE_PERMISSION_DENIED);
         CommandResult.OfRound cancelled =

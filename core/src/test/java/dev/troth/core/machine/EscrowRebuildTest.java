@@ -29,6 +29,13 @@ class EscrowRebuildTest {
     @Test
     void rebuildsEachActorFromItsOwnEvents() {
         Set<Object> observed = new HashSet<>();
+        for (long seed = 0; seed < 10; seed++) {
+            var workload = new ContingencyWorkload(seed);
+            workload.run();
+            workload.federation
+                    .getOrganizations()
+                    .forEach(organization -> organization.events.forEach(event -> observed.add(getKind(event))));
+        }
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             for (TestFederation federation : runWorkloads(seed, _ -> true)) {
                 for (TestOrganization organization : federation.getOrganizations()) {

@@ -162,7 +162,7 @@ final class Promises {
         }
     }
 
-    private static void checkNothingIsHeld(TestOrganization organization) {
+    static void checkNothingIsHeld(TestOrganization organization) {
         for (Resource listed :
                 organization.query(queries -> queries.listResources("", 100)).getResourcesList()) {
             Resource resource = organization.query(queries ->
@@ -255,7 +255,11 @@ final class Promises {
                 ? !rules.has(Feature.ANNOUNCED_DECLINES)
                 : pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN
                         && !rules.has(Feature.DECLINES_BEHIND_CHANGES);
+        // At the home, a replacement inherits the reason of the pledge that it replaces.
+        boolean hasOwnReason = !rules.has(Feature.CONTINGENCIES)
+                || !pledge.getTerms().getReplaces().isEmpty();
         return pledge.toBuilder()
+                .setDeclineReason(hasOwnReason ? "" : pledge.getDeclineReason())
                 .setEffectResponse(hasNoReport ? EFFECT_RESPONSE_UNSPECIFIED : pledge.getEffectResponse())
                 .clearWithdrawalRefusal()
                 .clearEffectIssued()
@@ -263,7 +267,7 @@ final class Promises {
                 .build();
     }
 
-    private static void checkReplay(TestFederation federation, TestOrganization home, String roundId)
+    static void checkReplay(TestFederation federation, TestOrganization home, String roundId)
             throws VerificationException {
         List<RoundReplay.SentMessage> replayed = RoundReplay.replay(
                 roundId,

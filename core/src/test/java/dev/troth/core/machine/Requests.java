@@ -14,6 +14,7 @@ import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
@@ -107,6 +108,15 @@ final class Requests {
     static Command createCancel(String roundId) {
         return Command.newBuilder()
                 .setCancelRound(CancelRoundRequest.newBuilder().setRoundId(roundId))
+                .build();
+    }
+
+    static Command createEnd(String roundId, long atMillis) {
+        return Command.newBuilder()
+                .setEndRound(EndRoundRequest.newBuilder()
+                        .setRoundId(roundId)
+                        .setAtMillis(atMillis)
+                        .setReason("the line is back"))
                 .build();
     }
 

@@ -5,6 +5,7 @@ import static dev.troth.node.api.RequestCosts.REQUEST_COST;
 import static java.util.Objects.requireNonNull;
 
 import dev.troth.core.block.ChainState;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.api.feed.AgentGrants;
@@ -26,6 +27,8 @@ import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.EndRoundRequest;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Federation;
@@ -61,6 +64,7 @@ import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.WithdrawPledgeRequest;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
@@ -211,6 +215,17 @@ public final class TrothService {
 
     public CompletableFuture<Round> cancelRound(Caller caller, CancelRoundRequest request) {
         return executeOnRound(caller, Command.newBuilder().setCancelRound(request));
+    }
+
+    public CompletableFuture<Round> endRound(Caller caller, EndRoundRequest request) {
+        ChainState chain = replica.getHistory().getChainState();
+        if (chain != null && !chain.getRules().has(Feature.CONTINGENCIES)) {
+            // An older block would take the command for an empty one.
+            return CompletableFuture.failedFuture(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                    "ending a round needs rules version 4; this organization has not activated that version yet"));
+        }
+        return executeOnRound(caller, Command.newBuilder().setEndRound(request));
     }
 
     public CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {

@@ -51,7 +51,16 @@ enum InputPriority {
         return switch (kind) {
             case null -> BACKGROUND;
             case CONTROL -> BACKGROUND;
-            case GRANT_REQUESTS, PROBE, PREPARE, CONFIRM, PRECOMMIT, RELEASE_LOCKS, ACTIVATE, NOTICE -> IMMEDIATE;
+            case GRANT_REQUESTS,
+                    PROBE,
+                    PREPARE,
+                    CONFIRM,
+                    PRECOMMIT,
+                    RELEASE_LOCKS,
+                    ACTIVATE,
+                    NOTICE,
+                    STANDBY_CALL,
+                    STAND_DOWN -> IMMEDIATE;
             case GRANT_REPORTS, PROBE_ANSWER, VOTES, CONFIRMED, RECALL -> CLOSING;
             default -> NORMAL;
         };

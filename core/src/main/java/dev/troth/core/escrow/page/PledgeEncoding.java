@@ -36,7 +36,9 @@ public final class PledgeEncoding implements PledgeRowEncoding {
             PledgeField.QUEUED_UNTIL_MILLIS,
             PledgeField.LATE,
             PledgeField.CONDITION_LOST,
-            PledgeField.CONSUMED_BY_DECLINE);
+            PledgeField.CONSUMED_BY_DECLINE,
+            PledgeField.RETAINED,
+            PledgeField.TARGET_LOSS_NOTIFIED);
 
     private static final PledgeField[] VALUE_ARRAY = VALUES.toArray(PledgeField[]::new);
 

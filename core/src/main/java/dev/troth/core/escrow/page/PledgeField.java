@@ -38,6 +38,12 @@ public record PledgeField(int word, int shift, int width) {
     /** A decline before the outcome turned the pledge's firm hold or its lock into a commitment. */
     public static final PledgeField CONSUMED_BY_DECLINE = new PledgeField(1, 50, 1);
 
+    /** The outcome retained the pledge as standby. From then on it is held as a firm pledge, whatever its escrow class. */
+    public static final PledgeField RETAINED = new PledgeField(1, 51, 1);
+
+    /** Since rules version 4, in which a call lets a round lose its target twice. */
+    public static final PledgeField TARGET_LOSS_NOTIFIED = new PledgeField(1, 52, 1);
+
     public static final PledgeField RESOURCE_NUMBER = new PledgeField(2, 0, 31);
     public static final PledgeField SUBJECT_INDEX = new PledgeField(2, 31, 31);
 
@@ -45,7 +51,7 @@ public record PledgeField(int word, int shift, int width) {
     public static final PledgeField RECORD_OFFSET = new PledgeField(3, 7, 31);
     public static final PledgeField OPTIONS_LENGTH = new PledgeField(3, 38, 24);
 
-    /** Of the {@code recorded} event in the resource's log. */
+    /** Of the event in the resource's log that began the hold: {@code recorded}, or {@code resolved} for standby. */
     public static final PledgeField RECORDED_SEQUENCE = new PledgeField(4, 0, 64);
 
     // The location of the home's PledgeAnswer. The height is 0 until it arrives.

@@ -10,6 +10,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -66,6 +67,12 @@ final class Endpoints {
                     "/v1/rounds/{round_id}/cancel",
                     CancelRoundRequest.getDefaultInstance(),
                     TrothService::cancelRound),
+            create(
+                    "EndRound",
+                    POST,
+                    "/v1/rounds/{round_id}/end",
+                    EndRoundRequest.getDefaultInstance(),
+                    TrothService::endRound),
             create(
                     "GetRound",
                     GET,

@@ -1,0 +1,296 @@
+package dev.troth.checker;
+
+import static dev.troth.checker.Check.HARD_LIMITS;
+import static dev.troth.checker.Check.NO_DOUBLE_COUNT;
+import static dev.troth.checker.Check.STANDBY;
+import static dev.troth.checker.Check.STAND_DOWN;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+
+import dev.troth.proto.Offer;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeNumbers;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StandDown;
+import dev.troth.proto.StandbyCall;
+import dev.troth.protocol.json.Json;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the standby pledges, the silent effects and the stand-down of a round at its home, and checks its hard limits. */
+final class ContingencyModel {
+    private static final long MARGIN_MILLIS = 5_000;
+    private static final long MIN_SILENCE_MILLIS = 5_000;
+    private static final long MAX_SILENCE_MILLIS = 15_000;
+    private static final long CANCELLATION_LEAD_MILLIS = 30_000;
+
+    @Nullable
+    StandDown standDown;
+
+    /** The block time of the round's last event. */
+    long changeMillis;
+
+    private final RoundModel round;
+    private final RoundTerms terms;
+    private final Violations violations;
+    private boolean standDownReported;
+
+    ContingencyModel(RoundModel round, Violations violations) {
+        this.round = round;
+        this.terms = round.terms;
+        this.violations = violations;
+    }
+
+    void apply(RoundEvent event, long timeMillis) {
+        changeMillis = timeMillis;
+        switch (event.getKindCase()) {
+            case OFFER_ANSWERED -> {
+                if (event.getOfferAnswered().hasNumber()) {
+                    checkAccepted(event.getOfferAnswered().getOffer());
+                }
+            }
+            case DECIDED -> applyDecision(event.getDecided().getSummary(), timeMillis);
+            case ACTIVATED ->
+                listPledges(event.getActivated().getNumbersList())
+                        .forEach(pledge -> pledge.dispatchMillis = timeMillis);
+            case EFFECT_REPORTED -> {
+                standDownReported |= event.getEffectReported().getCause() == DECLINE_CAUSE_STAND_DOWN;
+                listPledges(List.of(event.getEffectReported().getNumber())).forEach(pledge -> pledge.reported = true);
+            }
+            case STANDBY_CALLED -> applyCall(event.getStandbyCalled(), timeMillis);
+            case STANDBY_RELEASED ->
+                applyRelease(listPledges(event.getStandbyReleased().getNumbersList()), timeMillis);
+            case ACKNOWLEDGEMENT_OVERDUE ->
+                applySilence(event.getAcknowledgementOverdue(), /* cancels= */ false, timeMillis);
+            case ACKNOWLEDGEMENT_TIMED_OUT ->
+                applySilence(event.getAcknowledgementTimedOut(), /* cancels= */ true, timeMillis);
+            case STOOD_DOWN -> applyStandDown(event.getStoodDown(), timeMillis);
+            case NOTICE_SENT -> checkNotice(event.getNoticeSent().getRemainingKw(), timeMillis);
+            case SETTLED -> {
+                if (round.pledges.stream().anyMatch(HomePledge::isCallable)) {
+                    violations.add(STANDBY, "round %s settled without releasing its standby pledges", round.id);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** Returns whether standby or a wait for acknowledgements can keep the round from having settled by {@code timeMillis}. */
+    boolean mayDelaySettlement(long timeMillis) {
+        if (round.outcome == null || (terms.getStandbyKw() == 0 && terms.getAcknowledgeWithinMillis() == 0)) {
+            return false;
+        }
+        return changeMillis + terms.getAcknowledgeWithinMillis() + MARGIN_MILLIS > timeMillis
+                || (canCall(timeMillis) && round.pledges.stream().anyMatch(HomePledge::isCallable));
+    }
+
+    private void checkAccepted(Offer offer) {
+        boolean counts = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(terms.getProduct()));
+        if ((terms.hasMaxPricePerMwh() && offer.getTerms().getPricePerMwh() > terms.getMaxPricePerMwh())
+                || (counts && terms.getZonesCount() > 0 && !terms.getZonesList().contains(offer.getZone()))) {
+            violations.add(
+                    HARD_LIMITS, "round %s accepted name=%s despite its price or zone", round.id, offer.getName());
+        }
+    }
+
+    private void applyDecision(OutcomeSummary summary, long timeMillis) {
+        checkMaximum(summary.getCommittedKw());
+        ClosingModel closing = round.closing;
+        round.pledges.forEach(pledge -> pledge.dispatchMillis = timeMillis);
+        List<HomePledge> retained =
+                round.pledges.stream().filter(HomePledge::isCallable).toList();
+        if (closing == null || (retained.isEmpty() && terms.getStandbyKw() == 0)) {
+            return;
+        }
+        retained.forEach(pledge -> pledge.retained = true);
+        round.pledges.forEach(
+                pledge -> pledge.silent = pledge.isCommitted() && !closing.isFresh(pledge.organizationId));
+        Predicate<HomePledge> isEligible = pledge ->
+                getTerms(pledge).getStandby() && pledge.countedKw > 0 && closing.isFresh(pledge.organizationId);
+        Predicate<HomePledge> isNeeded = pledge -> retained.stream()
+                        .filter(other ->
+                                precedes(other, pledge) && !getTerms(other).hasCondition())
+                        .mapToLong(other -> other.kw)
+                        .sum()
+                < terms.getStandbyKw();
+        boolean isCovered = retained.stream().mapToLong(pledge -> pledge.kw).sum() >= terms.getStandbyKw();
+        boolean skipsPledge = round.pledges.stream()
+                .anyMatch(pledge -> pledge.disposition == DISPOSITION_SURPLUS
+                        && isEligible.test(pledge)
+                        && !getTerms(pledge).hasCondition()
+                        && (!isCovered || retained.stream().anyMatch(other -> precedes(pledge, other))));
+        if (skipsPledge || !retained.stream().allMatch(isEligible.and(isNeeded))) {
+            violations.add(
+                    STANDBY, "round %s did not retain the cheapest consenting pledges of fresh owners", round.id);
+        }
+    }
+
+    private void applyCall(StandbyCall call, long timeMillis) {
+        List<HomePledge> called = listPledges(call.getNumbersList());
+        if (called.isEmpty()
+                || called.size() != call.getCalledKwCount()
+                || !called.stream().allMatch(HomePledge::isCallable)) {
+            violations.add(NO_DOUBLE_COUNT, "round %s called a pledge that is not on standby", round.id);
+            return;
+        }
+        RoundSolver solver = round.getSolver();
+        if (!canCall(timeMillis) || solver.sumCalledKw(solveExpected()) >= terms.getTargetKw()) {
+            violations.add(STANDBY, "round %s called at %d, too late or without a shortfall", round.id, timeMillis);
+        }
+        for (int position = 0; position < called.size(); position++) {
+            HomePledge pledge = called.get(position);
+            pledge.disposition = DISPOSITION_COMMITTED;
+            pledge.committedKw = call.getCalledKw(position);
+            pledge.activated = true;
+            pledge.dispatchMillis = timeMillis;
+        }
+        BitSet expected = solveExpected();
+        for (HomePledge pledge : called) {
+            if (!expected.get(pledge.number - 1)
+                    || pledge.committedKw > pledge.kw
+                    || pledge.committedKw < Terms.getMinKw(getTerms(pledge))) {
+                violations.add(
+                        STANDBY,
+                        "round %s called %s with a false condition or a wrong amount",
+                        round.id,
+                        pledge.getId());
+            }
+        }
+        checkMaximum(sumRemainingKw());
+        HomePledge last = called.stream().max(createCallOrder()).orElseThrow();
+        if (solver.sumCalledKw(solver.solveCalled(
+                                pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
+                        >= terms.getTargetKw()
+                || (terms.getMaxKw() == 0
+                        && streamUnconditionalStandby()
+                                .anyMatch(pledge -> createCallOrder().compare(pledge, last) < 0))) {
+            violations.add(STANDBY, "round %s called %s needlessly or out of merit order", round.id, last.getId());
+        }
+    }
+
+    private void applyRelease(List<HomePledge> released, long timeMillis) {
+        if (canCall(timeMillis) || !released.stream().allMatch(HomePledge::isCallable)) {
+            violations.add(
+                    STANDBY, "round %s released a pledge that is not on standby or can still be called", round.id);
+        }
+        released.forEach(pledge -> pledge.disposition = DISPOSITION_SURPLUS);
+    }
+
+    private void applySilence(PledgeNumbers numbers, boolean cancels, long timeMillis) {
+        long withinMillis = terms.getAcknowledgeWithinMillis();
+        if (cancels != (withinMillis != 0 && canCancel(timeMillis))) {
+            violations.add(STAND_DOWN, "round %s treated silence at %d with cancels=%b", round.id, timeMillis, cancels);
+        }
+        for (HomePledge pledge : listPledges(numbers.getNumbersList())) {
+            long timeoutMillis = withinMillis != 0
+                    ? withinMillis + MARGIN_MILLIS
+                    : Math.clamp(
+                            (terms.getWindow().getStartMillis() - pledge.dispatchMillis) / 2,
+                            MIN_SILENCE_MILLIS,
+                            MAX_SILENCE_MILLIS);
+            if (!pledge.isCommitted() || pledge.reported || timeMillis < pledge.dispatchMillis + timeoutMillis) {
+                violations.add(STANDBY, "round %s took %s for silent at %d", round.id, pledge.getId(), timeMillis);
+            }
+            pledge.silent = true;
+            pledge.timedOut = cancels;
+        }
+    }
+
+    private void applyStandDown(StandDown order, long timeMillis) {
+        boolean hasCause =
+                !order.getEndedBy().isEmpty() || (canCancel(timeMillis) && sumRemainingKw() < terms.getRequiredKw());
+        if (!hasCause
+                || order.getAtMillis() < timeMillis
+                || order.getAtMillis()
+                        >= (standDown == null ? terms.getWindow().getEndMillis() : standDown.getAtMillis())) {
+            violations.add(STAND_DOWN, "round %s had no cause for the stand-down %s", round.id, Json.print(order));
+        }
+        standDown = order;
+    }
+
+    private void checkNotice(long remainingKw, long timeMillis) {
+        if (remainingKw < terms.getRequiredKw() && canCancel(timeMillis)) {
+            violations.add(STAND_DOWN, "round %s did not stand down with remaining_kw=%d", round.id, remainingKw);
+        }
+        if (remainingKw < terms.getTargetKw()
+                && terms.getMaxKw() == 0
+                && canCall(timeMillis)
+                && streamUnconditionalStandby().findAny().isPresent()) {
+            violations.add(STANDBY, "round %s reported a shortfall before calling its standby pledges", round.id);
+        }
+    }
+
+    private void checkMaximum(long totalKw) {
+        if (terms.getMaxKw() != 0 && totalKw > terms.getMaxKw()) {
+            violations.add(HARD_LIMITS, "round %s has %d kW in effect, above its max_kw", round.id, totalKw);
+        }
+    }
+
+    /** An owner that has a silent effect, and has sent no report in time, comes last. */
+    private Comparator<HomePledge> createCallOrder() {
+        Set<String> silentIds = round.pledges.stream()
+                .filter(pledge -> pledge.silent)
+                .map(pledge -> pledge.organizationId)
+                .collect(Collectors.toCollection(HashSet::new));
+        round.pledges.stream()
+                .filter(pledge -> pledge.reported && !pledge.timedOut)
+                .forEach(pledge -> silentIds.remove(pledge.organizationId));
+        return Comparator.comparing((HomePledge pledge) -> silentIds.contains(pledge.organizationId))
+                .thenComparingLong(pledge -> getTerms(pledge).getPricePerMwh())
+                .thenComparingInt(pledge -> pledge.number);
+    }
+
+    private boolean precedes(HomePledge first, HomePledge second) {
+        long difference = getTerms(first).getPricePerMwh() - getTerms(second).getPricePerMwh();
+        return difference == 0 ? first.number < second.number : difference < 0;
+    }
+
+    private Stream<HomePledge> streamUnconditionalStandby() {
+        return round.pledges.stream()
+                .filter(pledge -> pledge.isCallable() && !getTerms(pledge).hasCondition());
+    }
+
+    private BitSet solveExpected() {
+        return round.getSolver()
+                .solveCalled(pledge -> pledge.isLive()
+                        && (pledge.reported || !pledge.silent)
+                        && (pledge.activated || !pledge.deferred));
+    }
+
+    private long sumRemainingKw() {
+        return round.getSolver().sumCalledKw(round.getSolver().solveCalled(HomePledge::isLive));
+    }
+
+    private boolean canCall(long timeMillis) {
+        if (standDown == null) {
+            return timeMillis < terms.getWindow().getEndMillis() - round.getDeliveryMarginMillis();
+        }
+        return !standDownReported
+                && standDown.getAtMillis() > terms.getWindow().getStartMillis()
+                && timeMillis < standDown.getAtMillis() - MARGIN_MILLIS;
+    }
+
+    private boolean canCancel(long timeMillis) {
+        return timeMillis + CANCELLATION_LEAD_MILLIS <= terms.getWindow().getStartMillis()
+                && (standDown == null || (!standDownReported && timeMillis < standDown.getAtMillis()));
+    }
+
+    private PledgeTerms getTerms(HomePledge pledge) {
+        return round.getSolver().offers.get(pledge.number - 1).getTerms();
+    }
+
+    private List<HomePledge> listPledges(List<Integer> numbers) {
+        return numbers.stream().map(round::findPledge).filter(Objects::nonNull).toList();
+    }
+}

@@ -1,0 +1,175 @@
+package dev.troth.core.escrow;
+
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+
+import dev.troth.core.actor.ActorTable;
+import dev.troth.core.actor.StoredTimers;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.RowSource;
+import dev.troth.core.store.StateReader;
+import dev.troth.core.validation.ViewText;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.EffectResponded;
+import dev.troth.proto.RoundTimerRow;
+import dev.troth.proto.StreamMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Declines the effects of a round that stands down, and those that are not acknowledged within {@code acknowledge_within}. */
+final class DeclineTimers {
+    /** In the key of an acknowledgement timer, it separates the round's id from the index of a called or activated pledge. */
+    private static final char INDEX_SEPARATOR = ' ';
+
+    /** The fixed cost of a timer, in the unit of the work bound: one decline. */
+    private static final int TIMER_COST = 10;
+
+    /** Visiting this many pledges costs as much as one decline. */
+    private static final int VISITS_PER_DECLINE = 32;
+
+    private final ActorTable<Participation> rounds;
+    private final BiConsumer<Participation, List<PledgeChange>> recorder;
+    private final StoredTimers standDowns = new StoredTimers(Table.STAND_DOWN_TIMER);
+    private final StoredTimers acknowledgements = new StoredTimers(Table.ACKNOWLEDGEMENT_TIMER);
+
+    DeclineTimers(
+            StateReader store,
+            ActorTable<Participation> rounds,
+            BiConsumer<Participation, List<PledgeChange>> recorder) {
+        this.rounds = rounds;
+        this.recorder = recorder;
+        Table.STAND_DOWN_TIMER.scanRows(store, RoundTimerRow.parser(), standDowns::restoreTimer);
+        Table.ACKNOWLEDGEMENT_TIMER.scanRows(store, RoundTimerRow.parser(), acknowledgements::restoreTimer);
+    }
+
+    static EffectResponded createStandDownResponse(Participation round) {
+        return EffectResponded.newBuilder()
+                .setResponse(EFFECT_RESPONSE_DECLINED)
+                .setCause(DECLINE_CAUSE_STAND_DOWN)
+                .setReason(ViewText.truncate(
+                        Objects.requireNonNull(round.findStandDown()).getReason()))
+                .build();
+    }
+
+    static EffectResponded createTimeoutResponse(Participation round) {
+        return EffectResponded.newBuilder()
+                .setResponse(EFFECT_RESPONSE_DECLINED)
+                .setCause(DECLINE_CAUSE_UNACKNOWLEDGED)
+                .setReason("no acknowledgement arrived within "
+                        + Duration.ofMillis(round.getTerms().getAcknowledgeWithinMillis()))
+                .build();
+    }
+
+    /** Starts the timers for {@code message} from the round's home. Requires that its events are recorded. */
+    void addTimers(Participation round, StreamMessage message, long nowMillis) {
+        if (round.getPledges().getAcceptedCount() == 0) {
+            return;
+        }
+        long withinMillis = round.getTerms().getAcknowledgeWithinMillis();
+        if (message.hasStandDown()) {
+            standDowns.removeTimer(round.getId());
+            standDowns.addTimer(new StoredTimers.Timer(Math.max(nowMillis, round.getStandDownMillis()), round.getId()));
+        } else if (withinMillis != 0 && message.getOutcome().getSummary().getStatus() == ROUND_STATUS_FINALIZED) {
+            acknowledgements.addTimer(new StoredTimers.Timer(nowMillis + withinMillis, round.getId()));
+        } else if (withinMillis != 0) {
+            for (int number : message.hasActivate()
+                    ? message.getActivate().getNumbersList()
+                    : message.getStandbyCall().getNumbersList()) {
+                int index = Objects.requireNonNull(round.getPledges().findPledge(number, 0))
+                        .getIndex();
+                acknowledgements.addTimer(
+                        new StoredTimers.Timer(nowMillis + withinMillis, round.getId() + INDEX_SEPARATOR + index));
+            }
+        }
+    }
+
+    /** Fires the due timers until their cost reaches {@code workLimit}. A large round takes several blocks. */
+    void fireTimers(BlockContext block, long workLimit) {
+        long remainingWork = workLimit;
+        StoredTimers.Timer timer;
+        while (remainingWork > 0 && (timer = standDowns.pollDue(block.timeMillis())) != null) {
+            Participation round = Objects.requireNonNull(rounds.find(timer.roundId()));
+            remainingWork -= declineEffects(
+                    round,
+                    round.getPledges().listPledges(),
+                    OwnPledge::isDeclinable,
+                    createStandDownResponse(round),
+                    block,
+                    remainingWork,
+                    standDowns,
+                    timer);
+        }
+        while (remainingWork > 0 && (timer = acknowledgements.pollDue(block.timeMillis())) != null) {
+            String key = timer.roundId();
+            int separator = key.indexOf(INDEX_SEPARATOR);
+            Participation round =
+                    Objects.requireNonNull(rounds.find(separator < 0 ? key : key.substring(0, separator)));
+            List<OwnPledge> pledges = separator < 0
+                    ? round.getPledges().listPledges()
+                    : List.of(round.getPledges().getPledge(Integer.parseInt(key.substring(separator + 1))));
+            Predicate<OwnPledge> isOverdue = pledge -> pledge.isEffectIssued()
+                    && pledge.getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED
+                    && (separator >= 0 || !hasOwnTimer(pledge));
+            remainingWork -= declineEffects(
+                    round,
+                    pledges,
+                    isOverdue,
+                    createTimeoutResponse(round),
+                    block,
+                    remainingWork,
+                    acknowledgements,
+                    timer);
+        }
+    }
+
+    long getNextTimerMillis() {
+        return Math.min(standDowns.getNextDueMillis(), acknowledgements.getNextDueMillis());
+    }
+
+    long getChargedBytes() {
+        return standDowns.getChargedBytes() + acknowledgements.getChargedBytes();
+    }
+
+    void captureChanges(List<RowSource> sources) {
+        standDowns.captureChanges(sources);
+        acknowledgements.captureChanges(sources);
+    }
+
+    /** Returns the work done. If more than {@code maxCount} effects are due, {@code timer} returns to {@code timers}. */
+    private long declineEffects(
+            Participation round,
+            List<OwnPledge> pledges,
+            Predicate<OwnPledge> isDue,
+            EffectResponded response,
+            BlockContext block,
+            long maxCount,
+            StoredTimers timers,
+            StoredTimers.Timer timer) {
+        // The plants have delivered by then, which a decline would deny.
+        if (block.timeMillis() >= round.getWindow().getEndMillis()) {
+            return TIMER_COST;
+        }
+
+        List<OwnPledge> due = pledges.stream().filter(isDue).limit(maxCount + 1).toList();
+        if (due.size() > maxCount) {
+            timers.addTimer(timer);
+        }
+        Effects effects = new Effects(round, round.getRemainingKw());
+        due.stream().limit(maxCount).forEach(pledge -> effects.addResponse(pledge, response, block));
+        if (!due.isEmpty()) {
+            recorder.accept(round, effects.getChanges());
+        }
+        return (long) TIMER_COST + due.size() + pledges.size() / VISITS_PER_DECLINE;
+    }
+
+    private static boolean hasOwnTimer(OwnPledge pledge) {
+        DispositionDetail detail = pledge.getDetails().getDispositionDetail();
+        return detail.getDeferred() || detail.getCalled();
+    }
+}

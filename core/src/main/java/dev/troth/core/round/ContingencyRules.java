@@ -1,0 +1,184 @@
+package dev.troth.core.round;
+
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.clearing.Selection;
+import dev.troth.core.clearing.StandbyOrder;
+import dev.troth.core.closing.HomeContext;
+import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.core.validation.Limits;
+import dev.troth.proto.DispatchRow;
+import dev.troth.proto.PledgeNumbers;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StandDown;
+import dev.troth.proto.StandbyCall;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how a finalized round reacts to lost and silent effects. The rules precede its notice, so a call can prevent one. */
+final class ContingencyRules {
+    /** A call costs more than a warning, so it waits at least this long for an acknowledgement. */
+    private static final long MIN_SILENCE_MILLIS = 5_000;
+
+    private final RoundActor round;
+    private final RoundTerms terms;
+    private final Contingency state;
+    private final HomeContext home;
+
+    ContingencyRules(RoundActor round, Contingency state, HomeContext home) {
+        this.round = round;
+        this.state = state;
+        this.home = home;
+        terms = round.getTerms();
+    }
+
+    /** Returns the next event, or null. */
+    @Nullable
+    RoundEvent decideNextEvent() {
+        RoundEvent.Builder event = decideTimeout();
+        if (event == null) {
+            event = decideCallOrStandDown();
+        }
+        if (event == null && !state.getCallable().isEmpty() && !canCall()) {
+            event = RoundEvent.newBuilder().setStandbyReleased(toNumbers(state.getCallable()));
+        }
+        return event == null ? null : event.build();
+    }
+
+    /** Requires that there is no next event. Returns when time alone can lead to one. */
+    long beginWait() {
+        state.getAwaited().startTimeouts(home);
+        long releaseMillis = state.getCallable().isEmpty() ? TimerQueue.NEVER : getCallLimitMillis();
+        return state.getAwaited().isEmpty()
+                ? releaseMillis
+                : Math.min(
+                        releaseMillis,
+                        getTimeoutMillis(state.getAwaited().toRows().getFirst()));
+    }
+
+    private RoundEvent.@Nullable Builder decideTimeout() {
+        if (state.getAwaited().isEmpty()) {
+            return null;
+        }
+        DispatchRow oldest = state.getAwaited().toRows().getFirst();
+        if (home.nowMillis() < getTimeoutMillis(oldest)) {
+            return null;
+        }
+        BitSet overdue = PledgeSets.fromNumbers(oldest.getNumbersList());
+        if (terms.getAcknowledgeWithinMillis() == 0 || !canCancelEffects()) {
+            return RoundEvent.newBuilder().setAcknowledgementOverdue(toNumbers(overdue));
+        }
+        // A deferred effect times out only if the notice for the others has left it its condition.
+        BitSet dispatched = PledgeSets.subtract(overdue, round.getSettlement().getDeferred());
+        return dispatched.isEmpty() && round.getSettlement().isNoticeDue()
+                ? null
+                : RoundEvent.newBuilder()
+                        .setAcknowledgementTimedOut(toNumbers(dispatched.isEmpty() ? overdue : dispatched));
+    }
+
+    private RoundEvent.@Nullable Builder decideCallOrStandDown() {
+        boolean mayStandDown =
+                terms.getRequiredKw() != 0 && round.getSettlement().isNoticeDue() && canCancelEffects();
+        boolean mayCall = !state.getCallable().isEmpty() && canCall();
+        if (!mayStandDown && !mayCall) {
+            return null;
+        }
+        Selection committed = round.captureSelection(round.getPledges()).get();
+        BitSet live =
+                PledgeSets.subtract(committed.getMembers(), round.getPledges().selectDeclined());
+        StandbyCall call = mayCall ? selectCall(committed, live) : null;
+        long remainingKw = call == null ? committed.getTotalKw(committed.solve(live)) : call.getRemainingKw();
+        if (mayStandDown && remainingKw < terms.getRequiredKw()) {
+            return RoundEvent.newBuilder()
+                    .setStoodDown(StandDown.newBuilder()
+                            .setAtMillis(home.nowMillis())
+                            .setOrderedAtMillis(home.nowMillis())
+                            .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()));
+        }
+        return call == null ? null : RoundEvent.newBuilder().setStandbyCalled(call);
+    }
+
+    /** A silent effect does not count toward the target. It counts toward {@code max_kw}, because its plant may act. */
+    private @Nullable StandbyCall selectCall(Selection committed, BitSet live) {
+        BitSet expected = PledgeSets.subtract(
+                live, PledgeSets.unite(state.getSilent(), round.getSettlement().getDeferred()));
+        if (committed.getTotalKw(committed.solve(expected)) >= terms.getTargetKw()) {
+            return null;
+        }
+        StandbyOrder standby =
+                round.getPledges().compileSolver(terms, round.getRules()).createStandbyOrder();
+        long limitKw = terms.getMaxKw() == 0
+                ? Long.MAX_VALUE
+                : terms.getMaxKw() - standby.computeRestorableKw(committed, live, state.getCallable());
+        SortedMap<Integer, Long> calledKw =
+                standby.selectCall(committed, expected, sortCallable(standby), terms.getTargetKw(), limitKw);
+        if (calledKw.isEmpty()) {
+            return null;
+        }
+        StandbyCall.Builder call =
+                StandbyCall.newBuilder().setRemainingKw(standby.computeRemainingKw(committed, live, calledKw));
+        calledKw.forEach((index, kw) -> call.addNumbers(index + 1).addCalledKw(kw));
+        return call.build();
+    }
+
+    /** Returns the merit order, except that the owners that have a silent effect and have reported nothing come last. */
+    private int[] sortCallable(StandbyOrder standby) {
+        AcceptedPledges pledges = round.getPledges();
+        BitSet reported = PledgeSets.select(
+                pledges.size(),
+                index -> !state.getTimedOut().get(index)
+                        && pledges.getState(index).getEffectResponse() != EFFECT_RESPONSE_UNSPECIFIED);
+        BitSet silentOwners = PledgeSets.subtract(
+                pledges.findOwners(PledgeSets.unite(state.getSilent(), state.getTimedOut())),
+                pledges.findOwners(reported));
+        BitSet last = PledgeSets.intersect(state.getCallable(), pledges.selectByOwner(silentOwners::get));
+        return IntStream.concat(
+                        Arrays.stream(standby.sortByMerit(PledgeSets.subtract(state.getCallable(), last))),
+                        Arrays.stream(standby.sortByMerit(last)))
+                .toArray();
+    }
+
+    private boolean canCall() {
+        return home.nowMillis() < getCallLimitMillis() && !state.hasStoodDown(home.nowMillis());
+    }
+
+    private boolean canCancelEffects() {
+        return home.nowMillis() <= terms.getWindow().getStartMillis() - Limits.STAND_DOWN_LEAD_MILLIS
+                && !state.hasStoodDown(home.nowMillis());
+    }
+
+    /** A call must arrive while some of the window remains before its end, and before the stand-down. */
+    private long getCallLimitMillis() {
+        StandDown standDown = state.findStandDown();
+        if (standDown == null) {
+            return round.getDeliveryLimitMillis();
+        }
+        return standDown.getAtMillis() <= terms.getWindow().getStartMillis()
+                ? 0
+                : standDown.getAtMillis() - Limits.DELIVERY_MARGIN_MILLIS;
+    }
+
+    private long getTimeoutMillis(DispatchRow dispatch) {
+        long timeoutMillis = terms.getAcknowledgeWithinMillis() != 0
+                ? terms.getAcknowledgeWithinMillis() + Limits.DELIVERY_MARGIN_MILLIS
+                : Math.clamp(
+                        (terms.getWindow().getStartMillis() - dispatch.getTimeMillis()) / 2,
+                        MIN_SILENCE_MILLIS,
+                        AcknowledgementTimeout.MAX_MILLIS);
+        return dispatch.getTimeMillis()
+                + timeoutMillis
+                + Math.max(0, home.skippedMillis() - dispatch.getSkippedMillis());
+    }
+
+    private static PledgeNumbers toNumbers(BitSet indexes) {
+        PledgeNumbers.Builder numbers = PledgeNumbers.newBuilder();
+        PledgeSets.forEachNumber(indexes, numbers::addNumbers);
+        return numbers.build();
+    }
+}

@@ -1,0 +1,64 @@
+package dev.troth.core.validation;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.rules.WireSchema;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.ApiErrors;
+import org.jspecify.annotations.Nullable;
+
+/** The options of a round that rules version 4 added, and the limits that they put on a pledge. */
+public final class RoundOptions {
+    private RoundOptions() {}
+
+    /** Returns the JSON name of the first field of {@code terms} that {@code rules} lack, or null. */
+    public static @Nullable String findNewerField(RoundTerms terms, Rules rules) {
+        if (rules.has(Feature.CONTINGENCIES)) {
+            return null;
+        }
+        return terms.getAllFields().keySet().stream()
+                .filter(field -> WireSchema.getFirstVersion(field) > rules.getVersion())
+                .map(field -> field.getName().replace("_millis", ""))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether the home reacts to a missing acknowledgement with more than a warning. */
+    public static boolean awaitsAcknowledgements(RoundTerms terms) {
+        return terms.getStandbyKw() != 0 || terms.getAcknowledgeWithinMillis() != 0;
+    }
+
+    /** Returns why the round refuses {@code pledge}, whose resource has {@code product} and {@code zone}; or null. */
+    public static @Nullable ApiError checkPledge(
+            RoundTerms round, Rules rules, PledgeTerms pledge, String product, String zone) {
+        String problem = findProblem(round, rules, pledge, product, zone);
+        return problem == null ? null : ApiErrors.create(ERROR_CODE_INVALID_ARGUMENT, problem);
+    }
+
+    private static @Nullable String findProblem(
+            RoundTerms round, Rules rules, PledgeTerms pledge, String product, String zone) {
+        if (pledge.getStandby() && !rules.has(Feature.CONTINGENCIES)) {
+            return "standby needs rules version 4, but the round has rules_version=" + rules.getVersion();
+        }
+        if (round.hasMaxPricePerMwh() && pledge.getPricePerMwh() > round.getMaxPricePerMwh()) {
+            return "price_per_mwh=" + pledge.getPricePerMwh() + " exceeds the round's max_price_per_mwh="
+                    + round.getMaxPricePerMwh();
+        }
+        long smallestKw = pledge.getMinKw() == 0 ? pledge.getKw() : pledge.getMinKw();
+        if (round.getMaxKw() != 0 && smallestKw > round.getMaxKw() && product.equals(round.getProduct())) {
+            return (pledge.getMinKw() == 0 ? "kw=" : "min_kw=") + smallestKw + " exceeds the round's max_kw="
+                    + round.getMaxKw() + "; pledge less, or set min_kw to at most that";
+        }
+        if (round.getZonesCount() > 0
+                && product.equals(round.getProduct())
+                && !round.getZonesList().contains(zone)) {
+            return "resource=" + pledge.getResource() + (zone.isEmpty() ? " has no zone" : " has zone=" + zone)
+                    + ", but the round's zones are " + ViewText.truncate(String.join(", ", round.getZonesList()));
+        }
+        return null;
+    }
+}

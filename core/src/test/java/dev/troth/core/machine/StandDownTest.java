@@ -1,0 +1,140 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.HOUR;
+import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.createCaller;
+import static dev.troth.core.machine.Requests.createCancel;
+import static dev.troth.core.machine.Requests.createEnd;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
+import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
+import static dev.troth.proto.Role.ROLE_OPERATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.proto.ApiError;
+import dev.troth.proto.Caller;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.Round;
+import org.junit.jupiter.api.Test;
+
+class StandDownTest extends ContingencyScenario {
+    private static final Caller NIGHT_SHIFT = createCaller("night-shift", ROLE_OPERATOR);
+
+    @Test
+    void declinesEveryEffectAtTheGivenTimeAndNamesWhoHasNotConfirmed() {
+        decideRound(createCappedTerms().setStandbyKw(400));
+        acknowledgeCommitted();
+        long atMillis = WINDOW_START + 600_000;
+        federation.isolate("west", WINDOW_START);
+
+        assertThat(endRound(atMillis).getMessage()).isEmpty();
+        assertThat(getRound(ROUND).getStandDownUnconfirmedList()).containsExactly("west");
+        assertThat(getRound("east", ROUND).getStandDown().getEndedBy()).isEqualTo("night-shift");
+        federation.runUntil(atMillis - 1);
+        assertThat(getRound(ROUND).getStandDownUnconfirmedList()).isEmpty();
+        assertThat(listNotices()).isEmpty();
+        federation.isolate("home", atMillis + 60_000);
+        federation.runUntil(atMillis);
+
+        assertThat(listNotices())
+                .extracting(EffectNotice::getReason, EffectNotice::getCause, EffectNotice::getDeclineReason)
+                .hasSize(3)
+                .containsOnly(tuple(NOTICE_REASON_DECLINED, DECLINE_CAUSE_STAND_DOWN, "the line is back"));
+        assertThat(getHeldKw("north:peaker")).isZero();
+        assertThat(getResource("east:smelter").getEscrow(0).getCommittedKw()).isEqualTo(400);
+    }
+
+    @Test
+    void endsOnlyAFinalizedRoundAndOnlyEarlier() {
+        openRound("home:open", createRoundTerms(1));
+        assertThat(getRefusal(federation.execute("home", OPERATOR, createEnd("home:open", 0)))
+                        .getMessage())
+                .contains("cancel it instead");
+        assertThat(getRefusal(federation.execute("home", NIGHT_SHIFT, createCancel("home:open")))
+                        .getMessage())
+                .isEmpty();
+        assertThat(getRound("home:open"))
+                .returns("operator", Round::getOpenedBy)
+                .returns("night-shift", Round::getCancelledBy);
+        decideRound(createCappedTerms());
+        federation.runFor(60_000);
+        federation.storeCheckpoints();
+
+        assertThat(getRefusal(federation.execute("home", AGENT, createEnd(ROUND, 0)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_PERMISSION_DENIED);
+        assertThat(endRound(WINDOW_START + HOUR).getMessage()).contains("must be before window.end");
+        assertThat(endRound(WINDOW_START).getMessage()).isEmpty();
+        assertThat(endRound(WINDOW_START).getMessage()).isEmpty();
+        assertThat(endRound(WINDOW_START + 1).getMessage()).contains("can only be moved earlier");
+        assertThat(endRound(0).getMessage()).isEmpty();
+        assertThat(endRound(0).getMessage()).isEmpty();
+        assertThat(listNotices()).hasSize(3);
+    }
+
+    @Test
+    void standsDownInsteadOfCallingTooLittleStandby() {
+        decideRound(createCappedTerms().setStandbyKw(100).setRequiredKw(700), createFirm("north:peaker", 350));
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(getRound(ROUND).getStandDown().getReason()).isEqualTo("550 kW remain of required_kw=700");
+        assertThat(listEffects("north")).isEmpty();
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_STAND_DOWN);
+    }
+
+    @Test
+    void doesNotStandDownShortlyBeforeTheStart() {
+        decideRound(createCappedTerms().setRequiredKw(800));
+        federation.runUntil(WINDOW_START - 30_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(getRound(ROUND).hasStandDown()).isFalse();
+    }
+
+    @Test
+    void declinesAnEffectThatIsNotAcknowledgedInTime() {
+        decideRound(createCappedTerms().setAcknowledgeWithinMillis(20_000).setStandbyKw(400));
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:hydro", "west:battery");
+
+        federation.runUntil(DEADLINE + 20_400);
+
+        assertThat(getRefusal(federation.execute(
+                                "east", AGENT, createResponse("east:smelter", EFFECT_RESPONSE_ACKNOWLEDGED)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_INVALID_STATE);
+        assertThat(listNotices()).extracting(EffectNotice::getCause).containsExactly(DECLINE_CAUSE_UNACKNOWLEDGED);
+        assertThat(listEffects("north")).hasSize(1);
+    }
+
+    @Test
+    void standsDownIfAnOwnerStaysSilent() {
+        decideRound(createCappedTerms().setAcknowledgeWithinMillis(20_000).setRequiredKw(800));
+        federation.isolate("west", DEADLINE + 60_000);
+        acknowledgeCommitted();
+
+        federation.runUntil(DEADLINE + 25_400);
+        assertThat(getPledge("east:smelter").getDeclineCause()).isEqualTo(DECLINE_CAUSE_STAND_DOWN);
+        federation.runUntil(DEADLINE + 60_100);
+
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+    }
+
+    private ApiError endRound(long atMillis) {
+        ApiError refusal = getRefusal(federation.execute("home", NIGHT_SHIFT, createEnd(ROUND, atMillis)));
+        federation.runFor(REPLY_MILLIS);
+        return refusal;
+    }
+}

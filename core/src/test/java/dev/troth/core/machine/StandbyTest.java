@@ -1,0 +1,141 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.HOUR;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EscrowInterval;
+import org.junit.jupiter.api.Test;
+
+class StandbyTest extends ContingencyScenario {
+    @Test
+    void replacesADeclinedPlantInOneRoundTripWithoutANoticeForItsDependent() {
+        decideRound(createCappedTerms().setStandbyKw(400));
+        acknowledgeCommitted();
+        assertThat(getPledge("north:peaker").getDisposition()).isEqualTo(DISPOSITION_STANDBY);
+        assertThat(getPledge("west:diesel").getDisposition()).isEqualTo(DISPOSITION_SURPLUS);
+        federation.runUntil(WINDOW_START + 60_000);
+        assertThat(listEffects("north")).isEmpty();
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(listEffects("north"))
+                .extracting(Effect::getKw, Effect::getLate)
+                .containsExactly(tuple(450L, true));
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter");
+        assertThat(getRound("west", ROUND).getRemainingKw()).isEqualTo(850);
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(450);
+    }
+
+    @Test
+    void callsOnlyTheNeededPartOfADivisiblePledgeAndReleasesTheRest() {
+        decideRound(
+                createCappedTerms().setStandbyKw(400),
+                createFirm("north:peaker", 450).setMinKw(10));
+
+        respond(EFFECT_RESPONSE_DECLINED, "west:battery");
+
+        assertThat(listEffects("north")).extracting(Effect::getKw).containsExactly(200L);
+        assertThat(getResource("north:peaker").getEscrowList())
+                .extracting(EscrowInterval::getFreeKw)
+                .containsExactly(300L);
+    }
+
+    @Test
+    void replacesASilentOrganization() {
+        decideRound(createCappedTerms().setStandbyKw(700));
+        federation.pause("east", WINDOW_START + 2 * HOUR);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "west:battery");
+
+        federation.runUntil(DEADLINE + 14_900);
+        assertThat(getRound(ROUND).getCalledKw()).isZero();
+        federation.runUntil(DEADLINE + 15_300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "north:peaker", "west:diesel");
+
+        assertThat(getRound(ROUND).getAssuredKw()).isEqualTo(900);
+        federation.runUntil(WINDOW_START + 2 * HOUR);
+    }
+
+    @Test
+    void doesNotTakeItsOwnOutageForSilence() {
+        decideRound(createCappedTerms().setStandbyKw(700));
+        federation.isolate("home", DEADLINE + 61_000);
+        federation.delayTimers("home", DEADLINE + 60_000);
+        acknowledgeCommitted();
+
+        federation.runUntil(WINDOW_START);
+
+        assertThat(getRound(ROUND).getAvailableStandbyKw()).isEqualTo(700);
+    }
+
+    @Test
+    void callsAllStandbyIfNoneRestoresTheTarget() {
+        decideRound(createCappedTerms().setStandbyKw(100), createFirm("north:peaker", 350));
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(550);
+        assertThat(listNotices())
+                .extracting(EffectNotice::getEffectId, EffectNotice::getReason)
+                .contains(
+                        tuple("east:hydro", NOTICE_REASON_CONDITION_LOST),
+                        tuple("north:peaker", NOTICE_REASON_TARGET_LOST));
+    }
+
+    @Test
+    void holdsSharedCapacityUntilTheHomeReleasesIt() {
+        decideRound(createCappedTerms().setStandbyKw(400));
+        acknowledgeCommitted();
+        openRound("west:rival", createRoundTerms(100).setDeadlineMillis(WINDOW_START));
+
+        assertThat(getRefusal(submitPledge("west:rival", "rival", createShared("north:peaker", 100)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        federation.isolate("home", WINDOW_START + 2 * HOUR);
+        federation.runUntil(WINDOW_START + 2 * HOUR - 1);
+        assertThat(getHeldKw("north:peaker")).isEqualTo(450);
+        federation.runFor(REPLY_MILLIS);
+
+        assertThat(getHeldKw("north:peaker")).isZero();
+        assertThat(getPledge("north:peaker").getDisposition()).isEqualTo(DISPOSITION_SURPLUS);
+    }
+
+    @Test
+    void callsTheNextPledgeIfADeclineCrossesTheCall() {
+        decideRound(createCappedTerms().setStandbyKw(700));
+        federation.execute("west", AGENT, createResponse("west:battery", EFFECT_RESPONSE_DECLINED));
+        federation.runFor(40);
+
+        respond(EFFECT_RESPONSE_DECLINED, "north:peaker");
+
+        assertThat(getPledge("north:peaker").getCalled()).isTrue();
+        assertThat(listEffects("north")).isEmpty();
+        assertThat(getPledge("west:diesel").getEffectIssued()).isTrue();
+    }
+
+    @Test
+    void skipsAPledgeThatWouldExceedTheMaximum() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(900));
+
+        respond(EFFECT_RESPONSE_DECLINED, "west:battery");
+
+        assertThat(listEffects("north")).isEmpty();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
+    }
+}
