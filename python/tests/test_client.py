@@ -277,6 +277,14 @@ class ClientTest(unittest.TestCase):
         self.assertIn("UNAUTHENTICATED", raised.exception.message)
         self.assertEqual(self.admin.get_pledge(round_id, self.name)["status"], "ACCEPTED")
 
+    def test_lists_token_with_expiry(self) -> None:
+        name = f"{self.name}-expiring"
+        self.admin.create_token(name, "AUDITOR", expires_at="2099-01-01T01:00:00+01:00")
+
+        (token,) = (each for each in self.admin.list_tokens() if each["name"] == name)
+        self.assertRegex(token["expires_at"], r"^2099-01-01T00:00:00(\.000)?Z$")
+        self.assertEqual(token.keys(), {"name", "role", "subject", "revoked", "expires_at"})
+
     def test_fails_over_from_paused_replica(self) -> None:
         round_id = self.open_round()
         with pause_replicas(self.participant["replicas"][:1]):

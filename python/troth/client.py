@@ -25,6 +25,7 @@ from .models import (
     RoundFilter,
     RoundTerms,
     RoundUpdatePage,
+    Token,
 )
 from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge, verify_refusal
 
@@ -102,14 +103,26 @@ class Client:
     def get_resource(self, name: str) -> Resource:
         return cast(Resource, self._send_request(Request("GET", _build_target("resources", name), "id")))
 
-    def create_token(self, name: str, role: Role, subject: str | None = None, secret: str | None = None) -> str:
+    def create_token(
+        self,
+        name: str,
+        role: Role,
+        subject: str | None = None,
+        secret: str | None = None,
+        expires_at: str | None = None,
+    ) -> str:
         """Registers a token and returns its secret. Supply `secret` to be able to repeat the call."""
         secret = secret or secrets.token_urlsafe(32)
-        body = {"role": role, "subject": subject, "secret": secret}
+        body = {"role": role, "subject": subject, "secret": secret, "expires_at": expires_at}
         token = self._send_request(Request("PUT", _build_target("tokens", name), "name", body, _CREATION_REFUSALS))
-        if token.get("revoked"):
-            raise ApiError("ID_CONFLICT", f"token name={name} is revoked; use another name and secret", retryable=False)
+        if token.get("revoked") or token.get("expired"):
+            state = "is revoked" if token.get("revoked") else "has expired"
+            raise ApiError("ID_CONFLICT", f"token name={name} {state}; use another name and secret", retryable=False)
         return secret
+
+    def list_tokens(self) -> Iterator[Token]:
+        """Yields every token in name order, without its secret."""
+        return self._list_collection("tokens")
 
     def revoke_token(self, name: str) -> None:
         self._send_request(Request("DELETE", _build_target("tokens", name), "name"))
@@ -148,10 +161,13 @@ class Client:
                 raise TimeoutError(f"round {round_id} is {current_round['status']} after timeout={timeout} s")
 
     def list_undecided_rounds(self) -> Iterator[Round]:
+        return self._list_collection("rounds")
+
+    def _list_collection(self, collection: str) -> Iterator[Any]:
         cursor = ""
         while True:
-            page = self._send_request(Request("GET", _build_target("rounds", after=cursor), "rounds"))
-            yield from page["rounds"]
+            page = self._send_request(Request("GET", _build_target(collection, after=cursor), collection))
+            yield from page[collection]
             if not (cursor := page.get("next_cursor")):
                 return
 

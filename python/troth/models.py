@@ -13,6 +13,15 @@ Receipt = dict[str, Any]
 DeclineCause = Literal["STAND_DOWN", "UNACKNOWLEDGED"]
 
 
+class Token(TypedDict):
+    name: str
+    role: Role
+    subject: NotRequired[str]
+    revoked: bool
+    expires_at: NotRequired[str]
+    expired: NotRequired[bool]
+
+
 class Window(TypedDict):
     start: str
     end: str

@@ -180,6 +180,22 @@ class CommandTest {
     }
 
     @Test
+    void listsTokensWithTheirExpiryAndWithoutSecrets() {
+        String secret = succeed("token create org-01:contractor --role auditor --expires 2099-01-01T00:00Z");
+        succeed("token create org-01:former --role agent --expires +90d");
+        succeed("token revoke org-01:former");
+
+        assertThat(succeed("token list --organization org-01"))
+                .containsPattern("(?i)admin +admin .*never +valid")
+                .containsPattern("(?i)contractor +auditor +contractor +2099-01-01T00:00\\S* +valid")
+                .containsPattern("former .* revoked")
+                .doesNotContain(secret.strip());
+        assertThat(run("token create org-01:late --role agent --expires 2020-01-01T00:00Z")
+                        .err())
+                .contains("expires_at=2020-01-01T00:00:00Z must be after");
+    }
+
+    @Test
     void refusesARevokedToken(@TempDir Path directory) throws IOException {
         Path tokenFile =
                 Files.writeString(directory.resolve("token"), succeed("token create org-01:desk --role operator"));

@@ -28,6 +28,8 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.ListTokensRequest;
+import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
@@ -300,13 +302,19 @@ public final class TrothClient implements AutoCloseable {
                         request.toBuilder().setSecret(secret).build(),
                         FinalRefusals.CREATION)
                 .thenApply(created -> {
-                    if (created.getRevoked()) {
+                    if (created.getRevoked() || created.getExpired()) {
                         throw ApiErrors.createException(
                                 ErrorCode.ERROR_CODE_ID_CONFLICT,
-                                "token name=" + request.getName() + " is revoked; use another name and secret");
+                                "token name=" + request.getName()
+                                        + (created.getRevoked() ? " is revoked" : " has expired")
+                                        + "; use another name and secret");
                     }
                     return created.toBuilder().setSecret(secret).build();
                 });
+    }
+
+    public CompletableFuture<ListTokensResponse> listTokens(ListTokensRequest request) {
+        return read(TrothGrpc.getListTokensMethod(), request);
     }
 
     public CompletableFuture<Token> revokeToken(RevokeTokenRequest request) {

@@ -1,29 +1,41 @@
 package dev.troth.cli.admin;
 
 import static dev.troth.client.TrothClient.await;
+import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
+import dev.troth.cli.common.Table;
+import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.ListTokensRequest;
+import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.Times;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code troth token}. */
 @Command(
         name = "token",
-        description = "Create and revoke bearer tokens.",
-        subcommands = {TokenCommand.CreateCommand.class, TokenCommand.RevokeCommand.class})
+        description = "Create, list and revoke bearer tokens.",
+        subcommands = {
+            TokenCommand.CreateCommand.class,
+            TokenCommand.ListCommand.class,
+            TokenCommand.RevokeCommand.class
+        })
 public final class TokenCommand {
     enum TokenRole {
         ADMIN,
@@ -60,12 +72,25 @@ public final class TokenCommand {
                 description = "Its holder, as resources list agents. Default: the token's name.")
         String subject = "";
 
+        @Option(
+                names = "--expires",
+                paramLabel = "TIME",
+                description = "When it expires, such as +90d. Default: never.")
+        @Nullable
+        String expiry;
+
+        @Mixin
+        TimeOptions times = new TimeOptions();
+
         @Override
         protected int execute(TrothClient client) throws IOException {
             CreateTokenRequest.Builder request = CreateTokenRequest.newBuilder()
                     .setName(resolveOwnName(token))
                     .setRole(Role.valueOf("ROLE_" + role))
                     .setSubject(subject);
+            if (expiry != null) {
+                request.setExpiresAtMillis(times.resolveMillis("--expires", expiry));
+            }
             var pending = new PendingSecret(connection, resolveId(token));
             try {
                 pending.writeFile();
@@ -86,6 +111,36 @@ public final class TokenCommand {
             print(created, out -> out.println(created.getSecret()));
             if (!getOut().checkError()) {
                 pending.deleteFile();
+            }
+            return ExitStatus.SUCCESS;
+        }
+    }
+
+    @Command(name = "list", description = "List the tokens, without their secrets.")
+    static final class ListCommand extends ClientCommand {
+        @Override
+        protected int execute(TrothClient client) {
+            var table = new Table("TOKEN", "ROLE", "SUBJECT", "EXPIRES", "STATUS");
+            String cursor = "";
+            do {
+                ListTokensResponse page = await(client.listTokens(
+                        ListTokensRequest.newBuilder().setAfter(cursor).build()));
+                for (Token token : page.getTokensList()) {
+                    print(
+                            token,
+                            _ -> table.addRow(
+                                    token.getName(),
+                                    formatEnum(token.getRole()),
+                                    token.getSubject(),
+                                    token.getExpiresAtMillis() == 0
+                                            ? "never"
+                                            : Times.formatTime(token.getExpiresAtMillis()),
+                                    token.getRevoked() ? "revoked" : token.getExpired() ? "expired" : "valid"));
+                }
+                cursor = page.getNextCursor();
+            } while (!cursor.isEmpty());
+            if (!json) {
+                table.print(getOut());
             }
             return ExitStatus.SUCCESS;
         }

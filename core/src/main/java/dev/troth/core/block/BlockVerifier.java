@@ -31,6 +31,7 @@ final class BlockVerifier {
 
     private final Tokens tokens;
     private long lastHeight;
+    private long lastTimeMillis;
     private Rules lastRules = Rules.VERSION_1;
 
     /** Null before genesis. */
@@ -40,6 +41,7 @@ final class BlockVerifier {
         tokens = new Tokens(store);
         if (loaded != null) {
             lastHeight = loaded.getHeight();
+            lastTimeMillis = loaded.getTimeMillis();
             lastRules = loaded.getRules();
             inbox = new Inbox(loaded.getInboxState());
         }
@@ -65,6 +67,7 @@ final class BlockVerifier {
                     + block.getRulesVersion() + ", expected at least " + lastRules.getVersion());
         }
         lastRules = rules;
+        lastTimeMillis = Math.max(lastTimeMillis, block.getTimeMillis());
         List<SliceVerdict> verdicts = new ArrayList<>(block.getSlicesCount());
         for (Slice slice : block.getSlicesList()) {
             verdicts.add(inbox.accept(slice));
@@ -86,8 +89,9 @@ final class BlockVerifier {
             return;
         }
         if (!command.hasAddOrganization()) {
-            tokens.applyCommand(caller, command);
-        } else if (!lastRules.has(Feature.AUTHENTICATED_ADMISSIONS) || !tokens.isRevoked(caller)) {
+            tokens.applyCommand(caller, command, lastTimeMillis);
+        } else if (!lastRules.has(Feature.AUTHENTICATED_ADMISSIONS)
+                || tokens.checkCaller(caller, lastTimeMillis) == null) {
             current.addOrganization(command.getAddOrganization());
         }
     }

@@ -4,11 +4,9 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.actor.Refusals;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Prefetcher;
@@ -173,11 +171,12 @@ final class Dispatcher {
     }
 
     private CommandResult executeCommand(Caller caller, Command command) {
+        ApiError unauthenticated = actors.organization.checkCaller(caller);
         // The exceptions take effect before the fold sees them, so their events must be logged.
-        if (actors.organization.isRevoked(caller)
+        if (unauthenticated != null
                 && (!command.hasAddOrganization() || actors.log.getRules().has(Feature.AUTHENTICATED_ADMISSIONS))
                 && !command.hasRecordOperatorAction()) {
-            return Refusals.refuse(ERROR_CODE_UNAUTHENTICATED, "token name=" + caller.getTokenName() + " is revoked");
+            return new CommandResult.Refused(unauthenticated);
         }
         ApiError overload =
                 actors.escrow.chargeRetiredRows(caller, command, getNamedRoundId(command), input.storedNames);

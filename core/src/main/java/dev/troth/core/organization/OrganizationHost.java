@@ -29,7 +29,6 @@ import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.OrganizationRow;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.RevokeTokenRequest;
-import dev.troth.proto.Token;
 import dev.troth.proto.TokenRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +57,13 @@ public final class OrganizationHost {
         return organizationIds;
     }
 
-    /** Admission authenticated the caller, but a revocation may have been logged since. */
-    public boolean isRevoked(Caller caller) {
-        return actor.getTokens().isRevoked(caller);
+    /** Admission authenticated the caller, but its token may have been revoked or have expired since. */
+    public @Nullable ApiError checkCaller(Caller caller) {
+        return actor.getTokens().checkCaller(caller, log.getTimeMillis());
     }
 
     public CommandResult registerToken(Caller caller, RegisterToken registration) {
-        ApiError refusal = actor.getTokens().checkRegistration(caller, registration);
+        ApiError refusal = actor.getTokens().checkRegistration(caller, registration, log.getTimeMillis());
         if (refusal != null) {
             return new CommandResult.Refused(refusal);
         }
@@ -189,11 +188,8 @@ public final class OrganizationHost {
 
     private CommandResult describeToken(String name) {
         TokenRow token = actor.getTokens().getToken(name);
-        Caller holder = token.getRegistration().getHolder();
-        return new CommandResult.OfToken(Token.newBuilder()
-                .setName(name)
-                .setRole(holder.getRole())
-                .setSubject(holder.getSubject())
+        return new CommandResult.OfToken(Tokens.describeRegistration(token.getRegistration())
+                .setExpired(Tokens.isExpired(token.getRegistration().getExpiresAtMillis(), log.getTimeMillis()))
                 .setRevoked(token.getRevoked())
                 .build());
     }

@@ -1,8 +1,10 @@
 package dev.troth.core.organization;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 
 import com.google.protobuf.ByteString;
@@ -13,8 +15,10 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Token;
 import dev.troth.proto.TokenRow;
 import dev.troth.protocol.ApiErrors;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -34,17 +38,46 @@ public final class Tokens {
         Table.TOKEN.scanRows(store, TokenRow.parser(), this::putToken);
     }
 
-    public boolean isRevoked(Caller caller) {
+    public static boolean isExpired(long expiresAtMillis, long timeMillis) {
+        return expiresAtMillis != 0 && expiresAtMillis <= timeMillis;
+    }
+
+    public static Token.Builder describeRegistration(RegisterToken registration) {
+        Caller holder = registration.getHolder();
+        return Token.newBuilder()
+                .setName(holder.getTokenName())
+                .setRole(holder.getRole())
+                .setSubject(holder.getSubject())
+                .setExpiresAtMillis(registration.getExpiresAtMillis());
+    }
+
+    /** Returns why the caller's commands are refused at {@code timeMillis}, or null if its token is valid. */
+    public @Nullable ApiError checkCaller(Caller caller, long timeMillis) {
         TokenRow token = findToken(caller.getTokenName());
-        return token != null && token.getRevoked();
+        if (token == null) {
+            return null;
+        }
+        if (token.getRevoked()) {
+            return ApiErrors.create(ERROR_CODE_UNAUTHENTICATED, "token name=" + caller.getTokenName() + " is revoked");
+        }
+        long expiresAtMillis = token.getRegistration().getExpiresAtMillis();
+        return isExpired(expiresAtMillis, timeMillis)
+                ? createExpiredError(caller.getTokenName(), expiresAtMillis)
+                : null;
+    }
+
+    public static ApiError createExpiredError(String name, long expiresAtMillis) {
+        return ApiErrors.create(
+                ERROR_CODE_UNAUTHENTICATED,
+                "token name=" + name + " expired at " + Instant.ofEpochMilli(expiresAtMillis));
     }
 
     /** Makes the change that the fold makes for a valid command. */
-    public void applyCommand(Caller caller, Command command) {
-        if (isRevoked(caller)) {
+    public void applyCommand(Caller caller, Command command, long timeMillis) {
+        if (checkCaller(caller, timeMillis) != null) {
             return;
         }
-        if (command.hasRegisterToken() && checkRegistration(caller, command.getRegisterToken()) == null) {
+        if (command.hasRegisterToken() && checkRegistration(caller, command.getRegisterToken(), timeMillis) == null) {
             registerToken(command.getRegisterToken());
         } else if (command.hasRevokeToken()
                 && checkRevocation(caller, command.getRevokeToken().getName()) == null) {
@@ -74,7 +107,7 @@ public final class Tokens {
 
     /** Returns why the registration is refused, or null if it is new or a repeat. */
     @Nullable
-    ApiError checkRegistration(Caller caller, RegisterToken registration) {
+    ApiError checkRegistration(Caller caller, RegisterToken registration, long timeMillis) {
         if (caller.getRole() != ROLE_ADMIN) {
             return Refusals.createPermissionError(caller, "create a token");
         }
@@ -85,7 +118,14 @@ public final class Tokens {
                     ? null
                     : ApiErrors.create(
                             ERROR_CODE_ID_CONFLICT,
-                            "token name=" + name + " exists with another role, subject or secret");
+                            "token name=" + name + " exists with "
+                                    + describeConflict(existing.getRegistration(), registration));
+        }
+        if (isExpired(registration.getExpiresAtMillis(), timeMillis)) {
+            return ApiErrors.create(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "expires_at=" + Instant.ofEpochMilli(registration.getExpiresAtMillis())
+                            + " must be after the current time, " + Instant.ofEpochMilli(timeMillis));
         }
         return secretHashes.contains(registration.getSecretHash())
                 ? ApiErrors.create(
@@ -103,9 +143,17 @@ public final class Tokens {
         if (token == null) {
             return ApiErrors.create(ERROR_CODE_NOT_FOUND, "token name=" + name + " does not exist");
         }
-        return isValidAdmin(token)
+        TokenRow callerToken = findToken(caller.getTokenName());
+        if (isPermanentAdmin(token)
+                && callerToken != null
+                && callerToken.getRegistration().getExpiresAtMillis() != 0) {
+            return ApiErrors.create(
+                    ERROR_CODE_INVALID_STATE,
+                    "token name=" + name + " is an admin token without expires_at; revoke it with another such token");
+        }
+        return isPermanentAdmin(token)
                         && tokensByName.values().stream()
-                                        .filter(Tokens::isValidAdmin)
+                                        .filter(Tokens::isPermanentAdmin)
                                         .count()
                                 == 1
                 ? ApiErrors.create(
@@ -119,7 +167,17 @@ public final class Tokens {
         secretHashes.add(token.getRegistration().getSecretHash());
     }
 
-    private static boolean isValidAdmin(TokenRow token) {
-        return !token.getRevoked() && token.getRegistration().getHolder().getRole() == ROLE_ADMIN;
+    private static boolean isPermanentAdmin(TokenRow token) {
+        return !token.getRevoked()
+                && token.getRegistration().getHolder().getRole() == ROLE_ADMIN
+                && token.getRegistration().getExpiresAtMillis() == 0;
+    }
+
+    private static String describeConflict(RegisterToken existing, RegisterToken requested) {
+        long expiresAtMillis = existing.getExpiresAtMillis();
+        if (expiresAtMillis == requested.getExpiresAtMillis()) {
+            return "another role, subject or secret";
+        }
+        return expiresAtMillis == 0 ? "no expires_at" : "expires_at=" + Instant.ofEpochMilli(expiresAtMillis);
     }
 }

@@ -148,6 +148,8 @@ public enum Feature {
 
     /** A revoked token admits no organization, although the API accepted the command before the revocation. */
     AUTHENTICATED_ADMISSIONS(3),
+    /** A token can have {@code expires_at}. */
+    TOKEN_EXPIRY(4),
     /** An admin's put with a stale version leaves an agent's limits in force only if it repeats the admin's last put. */
     CHECKED_PUT_REPEATS(3),
     /** A put tests exactly the budgets that it adds or lowers, against all energy of their periods that is not declined. */

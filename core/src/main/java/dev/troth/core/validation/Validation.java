@@ -124,6 +124,7 @@ public final class Validation {
     private static void checkToken(RegisterToken token) throws InvalidFieldException {
         checkName("name", token.getHolder().getTokenName());
         checkOptionalName("subject", token.getHolder().getSubject());
+        FieldChecks.checkRange("expires_at", token.getExpiresAtMillis(), 0, Limits.MAX_TIME_MILLIS);
         Role role = token.getHolder().getRole();
         if (role == Role.ROLE_UNSPECIFIED || role == Role.UNRECOGNIZED) {
             throw new InvalidFieldException("role", "must be ADMIN, OPERATOR, AGENT or AUDITOR");

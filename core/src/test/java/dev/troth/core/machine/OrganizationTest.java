@@ -209,7 +209,7 @@ class OrganizationTest extends Scenario {
         return roundIds;
     }
 
-    private static KeySet createKeySet(long epoch) {
+    static KeySet createKeySet(long epoch) {
         SplittableRandom random = new SplittableRandom(epoch);
         KeySet.Builder keySet = KeySet.newBuilder().setEpoch(epoch);
         for (int index = 1; index <= 3; index++) {

@@ -1,6 +1,7 @@
 package dev.troth.node.api;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.organization.Tokens;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -90,7 +91,7 @@ final class AccessControl {
             return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
                     .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
                     .thenCompose(_ -> {
-                        requireNotRevoked(caller);
+                        requireValidToken(caller);
                         return response;
                     });
         });
@@ -118,26 +119,26 @@ final class AccessControl {
             long reservedBytes,
             Supplier<CompletableFuture<T>> action) {
         return Futures.call(() -> {
-            requireNotRevoked(caller);
+            requireValidToken(caller);
             permission.require(caller);
             return admission.run(caller.getTokenName(), costBytes, reservedBytes, action);
         });
     }
 
     /**
-     * Admits a stream until it closes, its token is revoked or the lease expires. Throws {@link ApiException} if it is
+     * Admits a stream until it closes, its token is revoked or expires, or the lease expires. Throws {@link ApiException} if it is
      * refused.
      */
     void openStream(Caller caller, Permission permission, long costBytes, ResponseStream<?> stream) {
-        requireNotRevoked(caller);
+        requireValidToken(caller);
         permission.require(caller);
         admission.acquire(caller.getTokenName(), costBytes);
         Futures.runFinally(stream.getClosed(), () -> admission.release(caller.getTokenName(), costBytes));
         trackCall(caller, stream.getClosed(), stream::end);
     }
 
-    void endRevokedCalls() {
-        copyOpenCalls().forEach(this::endIfRevoked);
+    void endUnauthenticatedCalls() {
+        copyOpenCalls().forEach(this::endIfUnauthenticated);
     }
 
     /** Call it every {@link TokenLease#RENEWAL_INTERVAL}. A failure after the lease has expired ends all open calls. */
@@ -164,12 +165,13 @@ final class AccessControl {
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "replica " + status.getReplicaId() + " is not ready: " + status.getWaitReason());
         }
-        requireNotRevoked(caller);
+        requireValidToken(caller);
     }
 
-    private void requireNotRevoked(Caller caller) {
-        if (tokens.isRevoked(caller.getTokenName())) {
-            throw new ApiException(createRevokedError(caller.getTokenName()));
+    private void requireValidToken(Caller caller) {
+        ApiError error = checkToken(tokens.findByName(caller.getTokenName()));
+        if (error != null) {
+            throw new ApiException(error);
         }
     }
 
@@ -179,12 +181,13 @@ final class AccessControl {
         }
         Futures.runFinally(closed, () -> removeCall(endCall));
         // A revocation may have been certified since the call was admitted.
-        endIfRevoked(endCall, caller);
+        endIfUnauthenticated(endCall, caller);
     }
 
-    private void endIfRevoked(Consumer<ApiError> endCall, Caller caller) {
-        if (tokens.isRevoked(caller.getTokenName())) {
-            endCall.accept(createRevokedError(caller.getTokenName()));
+    private void endIfUnauthenticated(Consumer<ApiError> endCall, Caller caller) {
+        ApiError error = checkToken(tokens.findByName(caller.getTokenName()));
+        if (error != null) {
+            endCall.accept(error);
         }
     }
 
@@ -215,9 +218,10 @@ final class AccessControl {
         return toCaller(token);
     }
 
-    private static Caller toCaller(Token token) {
-        if (token.getRevoked()) {
-            throw new ApiException(createRevokedError(token.getName()));
+    private Caller toCaller(Token token) {
+        ApiError error = checkToken(token);
+        if (error != null) {
+            throw new ApiException(error);
         }
         return Caller.newBuilder()
                 .setTokenName(token.getName())
@@ -226,7 +230,19 @@ final class AccessControl {
                 .build();
     }
 
-    private static ApiError createRevokedError(String tokenName) {
-        return ApiErrors.create(ErrorCode.ERROR_CODE_UNAUTHENTICATED, "token " + tokenName + " is revoked");
+    /** Expiry follows the group's clock, so neither this replica's clock nor an idle log extends a token. */
+    private @Nullable ApiError checkToken(@Nullable Token token) {
+        if (token == null) {
+            return null;
+        }
+        if (token.getRevoked()) {
+            return ApiErrors.create(ErrorCode.ERROR_CODE_UNAUTHENTICATED, "token " + token.getName() + " is revoked");
+        }
+        return isExpired(token) ? Tokens.createExpiredError(token.getName(), token.getExpiresAtMillis()) : null;
+    }
+
+    /** Reads the clock, which takes a lock, only for a token that can expire. */
+    boolean isExpired(Token token) {
+        return token.getExpiresAtMillis() != 0 && Tokens.isExpired(token.getExpiresAtMillis(), replica.getTimeMillis());
     }
 }

@@ -2,6 +2,8 @@ package dev.troth.node.api;
 
 import static dev.troth.node.api.RequestCosts.REQUEST_COST;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.key.SigningKey;
@@ -14,6 +16,8 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.ListTokensRequest;
+import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.Organization;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RevokeTokenRequest;
@@ -34,6 +38,7 @@ final class Administration {
     private final Environment environment;
     private final ReplicaService replica;
     private final Supplier<List<SigningKey>> signingKeys;
+    private final TokenTable tokens;
     private final AccessControl access;
     private final CommandRunner commands;
 
@@ -41,11 +46,13 @@ final class Administration {
             Environment environment,
             ReplicaService replica,
             Supplier<List<SigningKey>> signingKeys,
+            TokenTable tokens,
             AccessControl access,
             CommandRunner commands) {
         this.environment = environment;
         this.replica = replica;
         this.signingKeys = signingKeys;
+        this.tokens = tokens;
         this.access = access;
         this.commands = commands;
     }
@@ -57,9 +64,42 @@ final class Administration {
                         caller,
                         Permission.ADMINISTER,
                         REQUEST_COST,
-                        () -> commands.submit(caller, TokenRegistrations.createCommand(request, secret)))
+                        () -> submitRegistration(caller, TokenRegistrations.createCommand(request, secret)))
                 .thenApply(result -> ((CommandResult.OfToken) result)
                         .token().toBuilder().setSecret(secret).build());
+    }
+
+    /** Earlier rules would ignore {@code expires_at}, and register a token that never expires. */
+    private CompletableFuture<CommandResult> submitRegistration(Caller caller, Command command) {
+        if (command.getRegisterToken().getExpiresAtMillis() == 0) {
+            return commands.submit(caller, command);
+        }
+        return replica.read(false, _ -> true).thenCompose(_ -> {
+            int version = replica.getStatus().getRulesVersion();
+            if (!Rules.decode(version).has(Feature.TOKEN_EXPIRY)) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_INVALID_STATE,
+                        "expires_at requires rules version 4, but " + replica.getOrganizationId() + " runs version "
+                                + version);
+            }
+            return commands.submit(caller, command);
+        });
+    }
+
+    CompletableFuture<ListTokensResponse> listTokens(Caller caller, ListTokensRequest request) {
+        return access.runRead(caller, Permission.ADMINISTER, RequestCosts.estimateListing(request.getLimit()), () -> {
+            int limit = Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE);
+            return replica.read(false, _ -> true).thenApply(_ -> {
+                List<Token> found = tokens.listTokens(request.getAfter(), limit + 1);
+                ListTokensResponse.Builder page = ListTokensResponse.newBuilder();
+                found.stream()
+                        .limit(limit)
+                        .forEach(token -> page.addTokens(token.toBuilder().setExpired(access.isExpired(token))));
+                return page.setNextCursor(
+                                found.size() > limit ? found.get(limit - 1).getName() : "")
+                        .build();
+            });
+        });
     }
 
     /** Only a request by another admin token proves that somebody has that token's secret. */

@@ -22,14 +22,19 @@ final class TokenRegistrations {
         if (!SECRET.matcher(secret).matches()) {
             throw InputErrors.create("secret must match " + SECRET.pattern() + ", or be omitted");
         }
+        if (request.hasExpiresAtMillis() && request.getExpiresAtMillis() <= 0) {
+            throw InputErrors.create("expires_at must be in the future, or be omitted");
+        }
         Caller holder = Caller.newBuilder()
                 .setTokenName(request.getName())
                 .setRole(request.getRole())
                 .setSubject(request.getSubject().isEmpty() ? request.getName() : request.getSubject())
                 .build();
         return Command.newBuilder()
-                .setRegisterToken(
-                        RegisterToken.newBuilder().setHolder(holder).setSecretHash(TokenTable.hashSecret(secret)))
+                .setRegisterToken(RegisterToken.newBuilder()
+                        .setHolder(holder)
+                        .setExpiresAtMillis(request.getExpiresAtMillis())
+                        .setSecretHash(TokenTable.hashSecret(secret)))
                 .build();
     }
 }

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.organization.Tokens;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
-import dev.troth.proto.Caller;
 import dev.troth.proto.Event;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.RegisterToken;
@@ -19,7 +19,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ final class TokenTable implements Projection {
 
     private final Map<ByteString, Token> tokensByHash = new ConcurrentHashMap<>();
     private final Map<String, ByteString> hashesByName = new ConcurrentHashMap<>();
+    private final NavigableSet<String> sortedNames = new ConcurrentSkipListSet<>();
     private List<EncodedRow> changedRows = new ArrayList<>();
 
     /** {@code configuredAdmin} is valid only until this replica has executed the first block. */
@@ -46,7 +50,7 @@ final class TokenTable implements Projection {
             }
         }
         if (tokensByHash.isEmpty()) {
-            index(configuredAdmin.getSecretHash(), toToken(configuredAdmin.getHolder()));
+            index(configuredAdmin.getSecretHash(), toToken(configuredAdmin));
         }
     }
 
@@ -59,10 +63,18 @@ final class TokenTable implements Projection {
         return tokensByHash.get(secretHash);
     }
 
-    boolean isRevoked(String tokenName) {
+    @Nullable
+    Token findByName(String tokenName) {
         ByteString hash = hashesByName.get(tokenName);
-        Token token = hash == null ? null : tokensByHash.get(hash);
-        return token != null && token.getRevoked();
+        return hash == null ? null : tokensByHash.get(hash);
+    }
+
+    List<Token> listTokens(String afterName, int limit) {
+        return sortedNames.tailSet(afterName, false).stream()
+                .map(this::findByName)
+                .filter(Objects::nonNull)
+                .limit(limit)
+                .toList();
     }
 
     @Override
@@ -95,7 +107,7 @@ final class TokenTable implements Projection {
 
     private void register(RegisterToken registration) {
         if (!tokensByHash.containsKey(registration.getSecretHash())) {
-            store(registration.getSecretHash(), toToken(registration.getHolder()));
+            store(registration.getSecretHash(), toToken(registration));
         }
     }
 
@@ -115,13 +127,10 @@ final class TokenTable implements Projection {
     private void index(ByteString hash, Token token) {
         tokensByHash.put(hash, token);
         hashesByName.put(token.getName(), hash);
+        sortedNames.add(token.getName());
     }
 
-    private static Token toToken(Caller holder) {
-        return Token.newBuilder()
-                .setName(holder.getTokenName())
-                .setRole(holder.getRole())
-                .setSubject(holder.getSubject())
-                .build();
+    private static Token toToken(RegisterToken registration) {
+        return Tokens.describeRegistration(registration).build();
     }
 }

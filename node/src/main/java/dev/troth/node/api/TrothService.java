@@ -47,6 +47,8 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.ListTokensRequest;
+import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
@@ -116,11 +118,12 @@ public final class TrothService {
                 replica.getConfig().getInitialRules());
         access = new AccessControl(replica, tokens, new TokenLease(environment, replica), admission);
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::renewLease);
+        executor.repeat(TokenLease.RENEWAL_INTERVAL, access::endUnauthenticatedCalls);
         heap = new HeapBudget(environment.getMaxHeapBytes());
         memory.setMaxTotalBytes(heap.getApiBytes());
         commands = new CommandRunner(replica, access, heap);
         administration =
-                new Administration(environment, replica, replica.getConfig().signingKeys(), access, commands);
+                new Administration(environment, replica, replica.getConfig().signingKeys(), tokens, access, commands);
         WaitRegistry roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters, heap);
@@ -286,6 +289,10 @@ public final class TrothService {
         return administration.createToken(caller, request);
     }
 
+    public CompletableFuture<ListTokensResponse> listTokens(Caller caller, ListTokensRequest request) {
+        return administration.listTokens(caller, request);
+    }
+
     public CompletableFuture<Token> revokeToken(Caller caller, RevokeTokenRequest request) {
         return administration.revokeToken(caller, request);
     }
@@ -414,7 +421,7 @@ public final class TrothService {
         feedCounts = feedCounts.addBlock(block.output(), homeEvents);
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
-                access.endRevokedCalls();
+                access.endUnauthenticatedCalls();
             }
         }
     }

@@ -323,6 +323,11 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
+    public long getTimeMillis() {
+        return clock.getTimeMillis().orElseGet(environment::getWallMillis);
+    }
+
+    @Override
     public String getOrganizationId() {
         return config.organizationId();
     }

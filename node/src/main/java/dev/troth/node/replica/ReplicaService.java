@@ -27,6 +27,9 @@ import java.util.function.Function;
 public interface ReplicaService {
     String getOrganizationId();
 
+    /** Returns the time by a majority of the members' clocks, or by the local clock until that is known. */
+    long getTimeMillis();
+
     /**
      * Executes validated commands at most once. {@code result} completes when their block is certified, which can be
      * before this call returns. The callbacks that it has at this call run before the listeners see that block.

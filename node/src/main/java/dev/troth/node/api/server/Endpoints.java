@@ -22,6 +22,7 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundsRequest;
+import dev.troth.proto.ListTokensRequest;
 import dev.troth.proto.MembershipProto;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
@@ -107,6 +108,7 @@ final class Endpoints {
                     RespondToEffectRequest.getDefaultInstance(),
                     TrothService::respondToEffect),
             create("CreateToken", PUT, TOKEN, CreateTokenRequest.getDefaultInstance(), TrothService::createToken),
+            create("ListTokens", GET, "/v1/tokens", ListTokensRequest.getDefaultInstance(), TrothService::listTokens),
             create("RevokeToken", DELETE, TOKEN, RevokeTokenRequest.getDefaultInstance(), TrothService::revokeToken),
             create(
                     "GetStatus",

@@ -14,6 +14,8 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListTokensRequest;
+import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RevokeTokenRequest;
@@ -24,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a revoked token keeps its access at one follower. All durations are in simulated time. */
 class RevocationTest extends TwoOrganizationScenario {
@@ -116,6 +120,51 @@ class RevocationTest extends TwoOrganizationScenario {
         simulation.runFor(ofSeconds(7));
 
         assertEnded(calls, ErrorCode.ERROR_CODE_UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3600, 0, 3600})
+    void tokenExpiresByTheGroupsClockWithoutAnyBlock(int followerOffsetSeconds) {
+        follower.getMachine().setClockOffset(ofSeconds(followerOffsetSeconds));
+        simulation.runFor(ofSeconds(3));
+        var request = CreateTokenRequest.newBuilder()
+                .setName("expiring")
+                .setRole(Role.ROLE_ADMIN)
+                .setExpiresAtMillis(simulation.getWallMillis() + 9_000)
+                .build();
+        String secret =
+                call(follower, service -> service.createToken(ADMIN, request)).getSecret();
+        caller = call(follower, service -> service.authenticate(secret));
+        List<CompletableFuture<?>> calls = openCalls();
+        assertThat(call(follower, readStale("plant")).getId()).isEqualTo("org-2:plant");
+
+        simulation.runFor(Duration.ofMillis(2_100));
+
+        assertRefused(follower, readStale("plant"), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+        assertRefused(follower, service -> service.authenticate(secret), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+        simulation.runFor(ofSeconds(1));
+        assertEnded(calls, ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+        assertThat(listTokens("admin").getTokens(0).getExpired()).isTrue();
+    }
+
+    @Test
+    void listsTokensInPagesForAnAdminAlone() {
+        revokeToken();
+
+        assertThat(listTokens("").getNextCursor()).isEqualTo("admin");
+        ListTokensResponse lastPage = listTokens("r");
+        assertThat(lastPage.getNextCursor()).isEmpty();
+        assertThat(lastPage.getTokens(0).getRevoked()).isTrue();
+        Caller operator = ADMIN.toBuilder().setRole(Role.ROLE_OPERATOR).build();
+        assertRefused(
+                follower,
+                service -> service.listTokens(operator, ListTokensRequest.getDefaultInstance()),
+                ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+    }
+
+    private ListTokensResponse listTokens(String after) {
+        var request = ListTokensRequest.newBuilder().setAfter(after).setLimit(1).build();
+        return call(follower, service -> service.listTokens(ADMIN, request));
     }
 
     private List<CompletableFuture<?>> openCalls() {
