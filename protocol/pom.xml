@@ -9,6 +9,12 @@
   <artifactId>troth-protocol</artifactId>
   <description>Protobuf schemas and their JSON form</description>
 
+  <properties>
+    <!-- The SDK runs on Java 21. -->
+    <maven.compiler.release>21</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Installs release archives as the manual does, and runs their launcher on a {@code java} that prints its input. */
 class LauncherTest {
+    private static final List<String> SDK_MODULES = List.of("client", "ledger", "protocol");
+
     @TempDir
     Path directory;
 
@@ -62,6 +64,21 @@ class LauncherTest {
         assertThat(listClassPath("bench")).containsExactly("netty-2.jar", "troth-cli-0.4.0.jar");
     }
 
+    @Test
+    void containsTheSdkAsAMavenRepositoryAndItsSchemas() throws Exception {
+        installRelease("0.4.0", "netty-1.jar");
+
+        Path repository = installation.resolve("sdk/maven/dev/troth");
+        assertThat(repository.resolve("troth/0.4.0/troth-0.4.0.pom")).isNotEmptyFile();
+        for (String module : SDK_MODULES) {
+            String prefix = "troth-%1$s/0.4.0/troth-%1$s-0.4.0".formatted(module);
+            assertThat(repository.resolve(prefix + ".pom")).content().contains("<artifactId>troth-" + module);
+            // The SHA-1 of an empty file.
+            assertThat(repository.resolve(prefix + ".jar.sha1")).hasContent("da39a3ee5e6b4b0d3255bfef95601890afd80709");
+        }
+        assertThat(installation.resolve("sdk/proto/troth/v1/api.proto")).isNotEmptyFile();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"TROTH_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
     void selectsACollectorOnlyIfTheUserSelectsNone(String variable) throws Exception {
@@ -80,6 +97,9 @@ class LauncherTest {
         for (String name : List.of("troth-cli-" + version + ".jar", dependencyName, "libnative.so")) {
             Files.createFile(libraries.resolve(name));
         }
+        for (String module : SDK_MODULES) {
+            Files.createFile(libraries.resolve("troth-" + module + "-" + version + ".jar"));
+        }
         Files.createFile(Files.createDirectory(libraries.resolve("testtools")).resolve("troth-checker.jar"));
         String script = ManualRunner.REPOSITORY.resolve("deploy/write-archive").toString();
         String archive = runCommand(Map.of(), List.of(script, version, libraries.toString(), directory.toString()))
@@ -91,9 +111,11 @@ class LauncherTest {
         runCommand(Map.of(), List.of("tar", "-xzf", archive, "-C", installation.toString(), "--strip-components=1"));
     }
 
+    /** Omits the SDK's jars. */
     private List<String> listClassPath(String... arguments) throws Exception {
         return Stream.of(runLauncher(Map.of(), arguments).getFirst().split(":", -1))
                 .map(entry -> Path.of(entry).getFileName().toString())
+                .filter(name -> SDK_MODULES.stream().noneMatch(module -> name.startsWith("troth-" + module)))
                 .toList();
     }
 

@@ -57,7 +57,7 @@ final class ChannelFactory implements AutoCloseable {
         remaining.forEach(ReplicaChannel::close);
         try {
             Thread.startVirtualThread(() -> stopEventLoopAfter(remaining)).join(CLOSE_TIMEOUT);
-        } catch (InterruptedException _) {
+        } catch (InterruptedException ignored) {
             Thread.currentThread().interrupt();
         }
     }
@@ -68,7 +68,7 @@ final class ChannelFactory implements AutoCloseable {
                 channel.awaitTermination();
             }
             eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
-        } catch (InterruptedException _) {
+        } catch (InterruptedException ignored) {
             Thread.currentThread().interrupt();
         }
     }

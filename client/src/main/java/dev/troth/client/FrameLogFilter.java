@@ -48,7 +48,7 @@ final class FrameLogFilter extends InternalLoggerFactory {
         return (InternalLogger) Proxy.newProxyInstance(
                 InternalLogger.class.getClassLoader(),
                 new Class<?>[] {InternalLogger.class},
-                (_, method, arguments) ->
+                (proxy, method, arguments) ->
                         method.getName().equals("isEnabled") && Thread.currentThread() instanceof IoThread
                                 ? false
                                 : method.invoke(logger, arguments));

@@ -128,7 +128,7 @@ final class MembershipFetch {
         for (String url : urls) {
             ReplicaChannel channel = context.factory().createChannel(URI.create(url), ReplicaChannel.Guard.NONE);
             sendRequest(channel);
-            var _ = result.thenRun(channel::close);
+            var unused = result.thenRun(channel::close);
         }
     }
 
@@ -139,7 +139,7 @@ final class MembershipFetch {
                 CallOptions.DEFAULT.withCallCredentials(attempt).withMaxInboundMessageSize(MAX_RESPONSE_BYTES),
                 attempt);
         call.sendLast(request);
-        var _ = result.thenRun(() -> call.cancel("the membership request has ended"));
+        var unused = result.thenRun(() -> call.cancel("the membership request has ended"));
     }
 
     /** It is the call's credentials only to read the server's certificate. */

@@ -55,7 +55,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
         return options.withCallCredentials(new CallCredentials() {
             @Override
             public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
-                var _ = fetchView(channel).thenAccept(view -> decideCall(view, request, applier));
+                var unused = fetchView(channel).thenAccept(view -> decideCall(view, request, applier));
             }
         });
     }
@@ -83,7 +83,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
             return startFetch(channel, HEDGE_DELAY);
         }
         if (ageNanos >= RENEWAL_AGE.toNanos()) {
-            var _ = startFetch(channel, RENEWAL_HEDGE_DELAY);
+            var unused = startFetch(channel, RENEWAL_HEDGE_DELAY);
         }
         return current.view();
     }

@@ -81,7 +81,7 @@ record OrganizationTrust(Organization organization, List<X509Certificate> author
             return CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem)).stream()
                     .map(X509Certificate.class::cast)
                     .toList();
-        } catch (CertificateException _) {
+        } catch (CertificateException ignored) {
             return List.of();
         }
     }

@@ -151,7 +151,7 @@ public final class PledgeStream implements AutoCloseable {
                 session.call.cancel("the stream was closed");
                 session.inFlight.values().forEach(unsent::addLast);
             }
-            unsent.removeWhile(_ -> true, pledge -> completeAsUnknown(pledge, CallErrors.createClosedError()));
+            unsent.removeWhile(ignored -> true, pledge -> completeAsUnknown(pledge, CallErrors.createClosedError()));
             failAll(backingOff);
             failAll(submitted);
         }
@@ -382,7 +382,7 @@ public final class PledgeStream implements AutoCloseable {
             var verification = refusal != null && receipt != null
                     ? client.verifyRefusal(pledge.request, refusal, receipt)
                     : client.verifyAcceptance(pledge.request, receipt);
-            var _ = verification.whenComplete((_, failure) -> {
+            var unused = verification.whenComplete((ignored, failure) -> {
                 if (failure == null) {
                     complete(pledge, response);
                 } else {
@@ -410,7 +410,7 @@ public final class PledgeStream implements AutoCloseable {
                 for (PendingPledge pledge : unanswered) {
                     completeAsUnknown(pledge, error);
                 }
-                unsent.removeWhile(_ -> true, pledge -> {
+                unsent.removeWhile(ignored -> true, pledge -> {
                     if (pledge.sendCount == 0) {
                         fail(pledge, error, 0);
                     } else {

@@ -87,7 +87,7 @@ final class ReplicaChannel {
         try {
             parseUrl(url);
             return true;
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException ignored) {
             return false;
         }
     }
@@ -214,7 +214,7 @@ final class ReplicaChannel {
 
     /** Decides whether a call may send its token to the server that it has reached. */
     interface Guard {
-        Guard NONE = (_, options) -> options;
+        Guard NONE = (channel, options) -> options;
 
         CallOptions guardCall(ReplicaChannel channel, CallOptions options);
     }

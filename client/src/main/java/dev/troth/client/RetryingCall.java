@@ -37,7 +37,8 @@ final class RetryingCall<Q, R> {
             Predicate<R> isProvisional,
             Predicate<ApiError> endsRetries) {
         static <R> Policy<R> forRead(Duration timeout, long waitMillis) {
-            return new Policy<>(null, waitMillis > 0, timeout.plusMillis(waitMillis), _ -> false, _ -> false);
+            return new Policy<>(
+                    null, waitMillis > 0, timeout.plusMillis(waitMillis), ignored -> false, ignored -> false);
         }
 
         boolean isWrite() {
@@ -96,7 +97,7 @@ final class RetryingCall<Q, R> {
 
     private CompletableFuture<List<R>> scheduleTimeoutCheck(Duration delay) {
         Future<?> check = pool.getScheduler().scheduleTask(this::checkTimeout, delay);
-        return result.whenComplete((_, _) -> check.cancel(false));
+        return result.whenComplete((response, failure) -> check.cancel(false));
     }
 
     private void checkTimeout() {
@@ -106,7 +107,7 @@ final class RetryingCall<Q, R> {
                 ? Duration.ZERO
                 : policy.timeout().minusNanos(pool.getScheduler().getNanos() - bytesNanos);
         if (remaining.isPositive()) {
-            var _ = scheduleTimeoutCheck(remaining);
+            var unused = scheduleTimeoutCheck(remaining);
         } else {
             expire();
         }

@@ -22,6 +22,6 @@ interface Scheduler {
     Future<?> scheduleTask(Runnable task, Duration delay);
 
     default void runLater(Runnable task, Duration delay) {
-        var _ = scheduleTask(task, delay);
+        var unused = scheduleTask(task, delay);
     }
 }

@@ -109,6 +109,6 @@ final class SendQueue {
     }
 
     private Home getHome(String homeId) {
-        return homesById.computeIfAbsent(homeId, _ -> new Home());
+        return homesById.computeIfAbsent(homeId, ignored -> new Home());
     }
 }

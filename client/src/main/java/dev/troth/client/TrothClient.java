@@ -360,7 +360,7 @@ public final class TrothClient implements AutoCloseable {
         return call(
                 TrothGrpc.getDeclareDiskIntactMethod(),
                 () -> request,
-                new RetryingCall.Policy<>(FinalRefusals.NONE, true, timeout, _ -> false, endsRetries));
+                new RetryingCall.Policy<>(FinalRefusals.NONE, true, timeout, ignored -> false, endsRetries));
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
@@ -411,11 +411,11 @@ public final class TrothClient implements AutoCloseable {
         if (pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED
                 || pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
             return verifyReceipt(checker -> checker.checkPledge(request, pledge))
-                    .thenApply(_ -> pledge);
+                    .thenApply(ignored -> pledge);
         }
         return pledge.hasReceipt()
                 ? verifyRefusal(request, pledge.getRefusal(), pledge.getReceipt())
-                        .thenApply(_ -> pledge)
+                        .thenApply(ignored -> pledge)
                 : CompletableFuture.completedFuture(pledge);
     }
 
@@ -440,7 +440,7 @@ public final class TrothClient implements AutoCloseable {
         if (checkVerifiable(pledge.getRoundId()) != null) {
             return CompletableFuture.completedFuture(unverified);
         }
-        return isDecline ? addVerifiedReceipt(pledge).exceptionally(_ -> unverified) : addVerifiedReceipt(pledge);
+        return isDecline ? addVerifiedReceipt(pledge).exceptionally(ignored -> unverified) : addVerifiedReceipt(pledge);
     }
 
     private CompletableFuture<Pledge> addVerifiedReceipt(Pledge pledge) {
@@ -454,7 +454,7 @@ public final class TrothClient implements AutoCloseable {
         return read(TrothGrpc.getGetPledgeMethod(), query.build())
                 .thenCompose(
                         stored -> verifyAcceptance(submission.build(), stored.hasReceipt() ? stored.getReceipt() : null)
-                                .thenApply(_ -> pledge.toBuilder()
+                                .thenApply(ignored -> pledge.toBuilder()
                                         .setReceipt(stored.getReceipt())
                                         .build()));
     }
@@ -471,7 +471,7 @@ public final class TrothClient implements AutoCloseable {
     /** An agent gets no receipt that would show it other agents' terms. */
     private CompletableFuture<Round> verifyOutcome(Round round, Consumer<ReceiptChecker> check) {
         return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
-                ? verifyReceipt(check).thenApply(_ -> round)
+                ? verifyReceipt(check).thenApply(ignored -> round)
                 : CompletableFuture.completedFuture(round);
     }
 
@@ -483,7 +483,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
-        return readWithWait(method, 0, _ -> request);
+        return readWithWait(method, 0, ignored -> request);
     }
 
     /** A retry asks only for the remainder of {@code waitMillis}, because a second full wait could exceed the timeout. */
@@ -499,7 +499,7 @@ public final class TrothClient implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals) {
-        return write(method, request, finalRefusals, _ -> false);
+        return write(method, request, finalRefusals, ignored -> false);
     }
 
     private <Q, R> CompletableFuture<R> write(
@@ -507,7 +507,7 @@ public final class TrothClient implements AutoCloseable {
         return call(
                 method,
                 () -> request,
-                new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, _ -> false));
+                new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, ignored -> false));
     }
 
     private <Q, R> CompletableFuture<R> call(

@@ -300,7 +300,7 @@ public final class BlockArchive implements AutoCloseable {
         try {
             read(blockHeight);
             return true;
-        } catch (CorruptBlockException | UncheckedIOException _) {
+        } catch (CorruptBlockException | UncheckedIOException ignored) {
             return false;
         }
     }

@@ -35,7 +35,7 @@ final class DerivedHashes {
         ArchivedBlock stripped = builder.build();
         try {
             return restore(stripped).equals(block) ? stripped : null;
-        } catch (VerificationException _) {
+        } catch (VerificationException ignored) {
             return null;
         }
     }

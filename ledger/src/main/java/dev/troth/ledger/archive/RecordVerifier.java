@@ -25,7 +25,7 @@ final class RecordVerifier {
         if (lastHeader == null || lastHeader.position() != position || !lastHeader.containsHeight(height)) {
             try {
                 lastHeader = Records.verify(file, position, height);
-            } catch (UncheckedIOException _) {
+            } catch (UncheckedIOException ignored) {
                 lastHeader = null;
             }
             readBytes += lastHeader == null ? Records.PAGE_SIZE : RecordHeader.SIZE + lastHeader.compressedSize();

@@ -47,7 +47,7 @@ final class SegmentFiles {
     synchronized SegmentIndex rebuildIndex(DiskFile file, Segment segment) {
         SegmentIndex index = rebuiltIndex;
         if (index == null || !index.getSegment().equals(segment)) {
-            index = new SegmentIndex(segment, Records.scan(file, (_, _) -> {}));
+            index = new SegmentIndex(segment, Records.scan(file, (position, error) -> {}));
             rebuiltIndex = index;
         }
         return index;

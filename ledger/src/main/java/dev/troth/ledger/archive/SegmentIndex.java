@@ -31,7 +31,7 @@ final class SegmentIndex {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
         try {
             indexFile.read((long) segment.getSlot(height) * Long.BYTES, bytes);
-        } catch (UncheckedIOException _) {
+        } catch (UncheckedIOException ignored) {
             return -1;
         }
         return bytes.getLong(0);

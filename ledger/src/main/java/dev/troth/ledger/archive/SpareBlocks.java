@@ -44,7 +44,7 @@ public final class SpareBlocks {
         if (!fileSizes.isEmpty()) {
             Segment last = getSegment(fileSizes.lastKey());
             try (DiskFile file = disk.open(last.getLogName())) {
-                lastHeight = Records.scan(file, (_, _) -> {}).stream()
+                lastHeight = Records.scan(file, (position, error) -> {}).stream()
                         .mapToLong(RecordHeader::syncedHeight)
                         .reduce(last.firstHeight() - 1, Math::max);
             }
@@ -97,7 +97,7 @@ public final class SpareBlocks {
                 continue;
             }
             try (DiskFile file = disk.open(segment.getLogName())) {
-                var index = new SegmentIndex(segment, Records.scan(file, (_, _) -> {}));
+                var index = new SegmentIndex(segment, Records.scan(file, (position, error) -> {}));
                 for (long height : heights) {
                     ArchivedBlock block = readBytes < maxBytes ? readBlock(file, index, height) : null;
                     if (block != null) {
@@ -138,7 +138,7 @@ public final class SpareBlocks {
     private static @Nullable ArchivedBlock readBlock(DiskFile file, SegmentIndex index, long height) {
         try {
             return Records.read(file, index.getPosition(height), height);
-        } catch (UncheckedIOException _) {
+        } catch (UncheckedIOException ignored) {
             return null;
         }
     }

@@ -60,7 +60,7 @@ record TailRecovery(SegmentIndex index, long height, long endPosition) {
     private static boolean isDurable(DiskFile file, DiskFile durableFile, long position, long height) {
         try {
             return Records.verify(durableFile, position, height) != null;
-        } catch (UncheckedIOException _) {
+        } catch (UncheckedIOException ignored) {
             // A direct read of a page whose sync failed can itself fail. Any other error recurs in the cached read.
             Records.verify(file, position, height);
             return false;

@@ -63,7 +63,7 @@ public final class LocalDisk implements Disk {
                     new LocalFile(path, channel, syncRunner),
                     (position, destination) -> run(path, () -> channel.read(destination, position)),
                     alignment);
-        } catch (IOException | UnsupportedOperationException _) {
+        } catch (IOException | UnsupportedOperationException ignored) {
             // A file system without direct I/O, such as tmpfs, refuses the option. Any other error recurs here.
             return new LocalFile(path, call(path, () -> FileChannel.open(path, StandardOpenOption.READ)), syncRunner);
         }

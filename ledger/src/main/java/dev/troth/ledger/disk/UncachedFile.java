@@ -1,7 +1,6 @@
 package dev.troth.ledger.disk;
 
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 
@@ -12,7 +11,6 @@ final class UncachedFile implements DiskFile {
     private final DiskFile file;
     private final AlignedReader reader;
     private final int alignment;
-    private final Arena arena = Arena.ofConfined();
 
     /** Holds the bytes from {@code bufferPosition}, up to its limit. */
     private final ByteBuffer buffer;
@@ -28,8 +26,10 @@ final class UncachedFile implements DiskFile {
         this.file = file;
         this.reader = reader;
         this.alignment = alignment;
-        this.buffer = arena.allocate(Math.max(READ_AHEAD_SIZE, alignment), alignment)
-                .asByteBuffer()
+        int size = Math.max(READ_AHEAD_SIZE, alignment);
+        this.buffer = ByteBuffer.allocateDirect(size + alignment)
+                .alignedSlice(alignment)
+                .slice(0, size)
                 .limit(0);
     }
 
@@ -67,9 +67,7 @@ final class UncachedFile implements DiskFile {
 
     @Override
     public void close() {
-        try (arena) {
-            file.close();
-        }
+        file.close();
     }
 
     private boolean isBuffered(long position) {
@@ -81,7 +79,7 @@ final class UncachedFile implements DiskFile {
         bufferPosition = position - position % alignment;
         try {
             readIntoBuffer(buffer.capacity());
-        } catch (UncheckedIOException _) {
+        } catch (UncheckedIOException ignored) {
             // An unreadable sector in the read-ahead range must not fail a read that does not cover it.
             readIntoBuffer(alignment);
         }

@@ -67,7 +67,7 @@ public final class BlockEvents {
 
     /** Parses all events, in execution order. */
     public List<Event> list() {
-        return parseRuns(getRunIndex().listRuns(_ -> true));
+        return parseRuns(getRunIndex().listRuns(ignored -> true));
     }
 
     /** Parses the events of one kind of actor, in execution order. It costs almost nothing if there are none. */

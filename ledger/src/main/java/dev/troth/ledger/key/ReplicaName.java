@@ -22,7 +22,7 @@ public record ReplicaName(String organizationId, String replicaId) {
     public static @Nullable ReplicaName findInCertificate(X509Certificate certificate) {
         try {
             return fromCertificate(certificate);
-        } catch (CertificateException _) {
+        } catch (CertificateException ignored) {
             return null;
         }
     }

@@ -103,7 +103,7 @@ public final class BlockProofs {
 
     private synchronized ProvenBatch getBatch(MessageLocation location) {
         NavigableMap<Long, ProvenBatch> batches =
-                provenBatches.computeIfAbsent(location.getSender(), _ -> new TreeMap<>());
+                provenBatches.computeIfAbsent(location.getSender(), ignored -> new TreeMap<>());
         Map.Entry<Long, ProvenBatch> entry = batches.floorEntry(location.getSequence());
         if (entry != null
                 && location.getSequence() < entry.getValue().hashed().end().getMessageCount()) {

@@ -129,7 +129,7 @@ public final class Slices {
     private static boolean mayEndEpoch(Slice slice) {
         try {
             return Certificates.parseHeader(slice.getCertificate()).hasNextKeySet();
-        } catch (VerificationException _) {
+        } catch (VerificationException ignored) {
             return true;
         }
     }

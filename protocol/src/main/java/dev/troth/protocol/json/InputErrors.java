@@ -37,10 +37,10 @@ public final class InputErrors {
     /** Returns the cause alone. The JDK's message for the commonest causes is only the path. */
     public static String describeFileFailure(IOException failure) {
         return switch (failure) {
-            case NoSuchFileException _ -> "no such file or directory";
-            case AccessDeniedException _ -> "permission denied";
-            case NotDirectoryException _ -> "not a directory";
-            case CharacterCodingException _ -> "the text is not in UTF-8";
+            case NoSuchFileException ignored -> "no such file or directory";
+            case AccessDeniedException ignored -> "permission denied";
+            case NotDirectoryException ignored -> "not a directory";
+            case CharacterCodingException ignored -> "the text is not in UTF-8";
             case FileSystemException e when e.getReason() != null -> e.getReason();
             default ->
                 failure.getClass() == IOException.class ? String.valueOf(failure.getMessage()) : failure.toString();
