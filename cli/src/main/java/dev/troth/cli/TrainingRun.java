@@ -6,6 +6,7 @@ import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,7 @@ final class TrainingRun {
         cluster.setLaunchSettings(LaunchSettings.newBuilder()
                 .setHeap("512m")
                 .addJvmOptions("-XX:-AlwaysPreTouch")
+                .addJvmOptions(Warmup.DISABLING_OPTION)
                 .addJvmOptions(option)
                 .build());
     }

@@ -35,7 +35,7 @@ final class ManualRunner implements AutoCloseable {
                 directory.resolve("troth"), """
                 #!/bin/sh
                 exec '%s' --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \\
-                  -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -cp '%s' dev.troth.cli.Main "$@"
+                  -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Dtroth.warmup=false -cp '%s' dev.troth.cli.Main "$@"
                 """.formatted(JAVA, System.getProperty("java.class.path")));
         Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
     }

@@ -16,6 +16,7 @@ import dev.troth.node.tls.CertificateMetrics;
 import dev.troth.node.tls.ExpiryClock;
 import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.TlsIdentity;
+import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.NodeConfig;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
@@ -91,6 +92,9 @@ public final class Node {
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
             loaded.replica().authorizeFirstStart();
         }
+        var warmup = new Warmup(loaded.service()::getFreeHeapBytes);
+        loaded.service().setWarmupStatus(warmup::isUnfinished);
+        warmup.startWhenServing(loaded.service()::isServing);
         try (ApiServer _ = ApiServer.start(
                 loaded.service(),
                 loaded.replica().getStageTimer(),

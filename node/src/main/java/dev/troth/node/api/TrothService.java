@@ -73,6 +73,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * The client API of one replica, with one method for each RPC of {@code api.proto}. Any thread may call it. A future
@@ -100,6 +101,7 @@ public final class TrothService {
     private final ArchiveReads archiveReads;
     private final OutcomeSubscriptions outcomes;
     private volatile FeedCounts feedCounts = FeedCounts.NONE;
+    private volatile BooleanSupplier isWarmingUp = () -> false;
 
     /** Registers listeners with {@code replica}, so call it before {@link Replica#start}. */
     public TrothService(Environment environment, Replica replica) {
@@ -169,6 +171,14 @@ public final class TrothService {
 
     public ApiMemory getMemory() {
         return memory;
+    }
+
+    public long getFreeHeapBytes() {
+        return heap.getFreeBytes();
+    }
+
+    public void setWarmupStatus(BooleanSupplier isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
     }
 
     /** Takes no token. */
@@ -312,6 +322,7 @@ public final class TrothService {
             return CompletableFuture.completedFuture(status.toBuilder()
                     .setClockTimeMillis(getClockTimeMillis(status))
                     .setCaller(caller)
+                    .setWarmingUp(isWarmingUp.getAsBoolean())
                     .build());
         });
     }

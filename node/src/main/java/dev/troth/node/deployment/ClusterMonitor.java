@@ -56,6 +56,11 @@ public final class ClusterMonitor implements AutoCloseable {
         requireNone(pollUntil(replicas, ReplicaStatus::getReady, timeout, _ -> {}), timeout);
     }
 
+    /** Returns once no replica reports that it is warming up, or after {@code timeout}. */
+    public void awaitWarmup(List<ClusterReplica> replicas, Duration timeout) {
+        pollUntil(replicas, status -> !status.getWarmingUp(), timeout, _ -> {});
+    }
+
     /**
      * Waits until replicas that run on this host are ready, and polls {@code processCheck}. It then waits a short time
      * for the links among their organizations, so that a first pledge is not refused; a partition is no failure.

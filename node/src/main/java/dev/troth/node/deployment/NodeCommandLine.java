@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import java.io.File;
 import java.io.IOException;
@@ -23,9 +24,9 @@ final class NodeCommandLine {
     /** The {@code troth} script sets it to the replicas' ahead-of-time cache, if there is one. */
     private static final String CACHE_PROPERTY = "troth.replica.cache";
 
-    /** They say where the native libraries are. */
+    /** They say where the native libraries are, and whether to warm up. */
     private static final List<String> INHERITED_PROPERTIES =
-            List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
+            List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib", Warmup.PROPERTY);
 
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 8192;
@@ -56,6 +57,9 @@ final class NodeCommandLine {
         command.add("-XX:ParallelGCThreads=" + Math.min(coreCount, PROCESSOR_OVERCOMMIT * processorCount));
         command.add("-XX:ActiveProcessorCount=" + processorCount);
         command.addAll(listHeapOptions(settings.getHeap(), computeHeapMib(colocatedCount)));
+        if (colocatedCount > coreCount) {
+            command.add(Warmup.DISABLING_OPTION);
+        }
         for (String property : INHERITED_PROPERTIES) {
             String value = System.getProperty(property);
             if (value != null) {

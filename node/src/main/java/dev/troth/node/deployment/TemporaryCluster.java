@@ -1,5 +1,6 @@
 package dev.troth.node.deployment;
 
+import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.LaunchSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,9 +25,11 @@ public final class TemporaryCluster implements AutoCloseable {
         PortRange ports = PortRange.reserve(spec.getPortCount());
         var temporary = new TemporaryCluster(
                 ports, Cluster.create(Files.createTempDirectory("troth-"), spec.withBasePort(ports.getBasePort())));
-        // A short-lived replica would never use most of its initial heap.
-        temporary.cluster.setLaunchSettings(
-                LaunchSettings.newBuilder().addJvmOptions("-XX:-AlwaysPreTouch").build());
+        // A short-lived replica would never use most of its initial heap, nor repay its warm-up.
+        temporary.cluster.setLaunchSettings(LaunchSettings.newBuilder()
+                .addJvmOptions("-XX:-AlwaysPreTouch")
+                .addJvmOptions(Warmup.DISABLING_OPTION)
+                .build());
         // Replicas are detached, so Ctrl-C does not reach them.
         Runtime.getRuntime().addShutdownHook(new Thread(temporary::close));
         return temporary;

@@ -105,11 +105,19 @@ final class Benchmark {
         if (feeds != null && measurement.drained()) {
             waitForEffects(feeds, outcomes, clock);
         }
+        boolean drained = measurement.drained()
+                && (feeds == null
+                        || clock.waitUntil(
+                                feeds::areAcknowledgementsDrained,
+                                clock.getNanos() + options.drainTimeout().toNanos()));
 
         RoundReport rounds =
                 new RoundReport(workload, requests.getRoundIds(), organizationIds, measurement, feeds, clock);
         JsonObject report =
                 describeMeasurement(measurement, rounds, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
+        if (feeds != null && options.acknowledgeEffects()) {
+            report.put("acknowledged_effects", feeds.getAcknowledgedCount());
+        }
         // The check can take minutes or fail to read a log, which must not lose the measurement.
         progress.accept("unchecked report: " + report.encode());
         RunVerifier verifier = new RunVerifier(workload, requests, clients, measurement.pledges(), history);
@@ -120,7 +128,7 @@ final class Benchmark {
         outcomes.flushReports();
         return new Result(
                 report,
-                measurement.drained(),
+                drained,
                 measurement.pledges().getMissingReceiptCount(),
                 clock.toEpochMillis(workload.getLastDeadlineNanos()),
                 usage.isLocal(),

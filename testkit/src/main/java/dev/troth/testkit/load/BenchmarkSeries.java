@@ -38,7 +38,7 @@ public final class BenchmarkSeries implements AutoCloseable {
         this.clients = new ClusterClients(cluster, options.connectionCount());
         this.feeds = options.readFeeds() ? new FeedLog(progress) : null;
         if (feeds != null) {
-            feeds.startPolling(clients);
+            feeds.startPolling(clients, options.acknowledgeEffects());
         }
     }
 

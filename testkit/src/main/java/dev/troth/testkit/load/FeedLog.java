@@ -4,8 +4,10 @@ import dev.troth.client.TrothClient;
 import dev.troth.proto.Effect;
 import dev.troth.proto.ListEffectsRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /**
@@ -25,20 +27,33 @@ final class FeedLog implements AutoCloseable {
 
     private final Map<String, Delivery> deliveriesByRound = new ConcurrentHashMap<>();
     private final Consumer<String> progress;
+    private final List<EffectAcknowledger> acknowledgers = new CopyOnWriteArrayList<>();
     private volatile boolean closed;
 
     FeedLog(Consumer<String> progress) {
         this.progress = progress;
     }
 
-    void startPolling(ClusterClients clients) {
+    void startPolling(ClusterClients clients, boolean acknowledgeEffects) {
         for (int index = 0; index < clients.getOrganizationCount(); index++) {
-            pollFeed(clients.getClient(index, 0), "");
+            var acknowledger = new EffectAcknowledger(clients.getClient(index, 1));
+            acknowledgers.add(acknowledger);
+            pollFeed(clients.getClient(index, 0), "", acknowledgeEffects ? acknowledger::addEffect : _ -> {});
         }
     }
 
     Delivery getDelivery(String roundId) {
         return deliveriesByRound.getOrDefault(roundId, new Delivery(0, 0));
+    }
+
+    boolean areAcknowledgementsDrained() {
+        return acknowledgers.stream().allMatch(EffectAcknowledger::isDrained);
+    }
+
+    long getAcknowledgedCount() {
+        return acknowledgers.stream()
+                .mapToLong(EffectAcknowledger::getAcknowledgedCount)
+                .sum();
     }
 
     /** Call it before the clients are closed. */
@@ -47,7 +62,7 @@ final class FeedLog implements AutoCloseable {
         closed = true;
     }
 
-    private void pollFeed(TrothClient client, String cursor) {
+    private void pollFeed(TrothClient client, String cursor, Consumer<String> onEffectId) {
         ListEffectsRequest request = ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
                 .setLimit(PAGE_SIZE)
@@ -64,8 +79,9 @@ final class FeedLog implements AutoCloseable {
             long systemNanos = System.nanoTime();
             for (Effect effect : page.getEffectsList()) {
                 deliveriesByRound.merge(effect.getRoundId(), new Delivery(effect.getKw(), systemNanos), Delivery::add);
+                onEffectId.accept(effect.getId());
             }
-            pollFeed(client, page.getNextCursor());
+            pollFeed(client, page.getNextCursor(), onEffectId);
         });
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainTimeout how long answers and outcomes may take after the last deadline and fault
  * @param replay the checker also re-executes every log
  * @param readFeeds the driver also reads every effect feed during the run
+ * @param acknowledgeEffects it acknowledges each effect that it reads
  */
 public record LoadOptions(
         Transport transport,
@@ -26,7 +27,8 @@ public record LoadOptions(
         @Nullable Duration setupTime,
         Duration drainTimeout,
         boolean replay,
-        boolean readFeeds) {
+        boolean readFeeds,
+        boolean acknowledgeEffects) {
 
     public enum Transport {
         STREAM,

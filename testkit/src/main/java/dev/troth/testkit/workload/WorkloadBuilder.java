@@ -130,6 +130,12 @@ final class WorkloadBuilder {
                 rounds.size() - 1, pledgeCount, sendTimes, rounds.getLast().group()));
     }
 
+    void setHomeOfLastRound(int homeIndex) {
+        PlannedRound last = rounds.removeLast();
+        rounds.add(
+                new PlannedRound(homeIndex, last.deadlineNanos(), last.windowIndex(), last.targetKw(), last.group()));
+    }
+
     Workload build(String name, Interval measured, PlannedRound.Group primaryGroup) {
         return new Workload(
                 name,

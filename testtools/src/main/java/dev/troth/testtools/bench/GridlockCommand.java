@@ -2,10 +2,13 @@ package dev.troth.testtools.bench;
 
 import static dev.troth.testtools.bench.Ranges.requireInRange;
 
+import dev.troth.testkit.workload.ContentionWorkload;
 import dev.troth.testkit.workload.GridlockWorkload;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -30,8 +33,37 @@ final class GridlockCommand extends RateCommand {
                     "When the pause starts, from the deadline. Just after it, its rounds hold locks. Default: -200.")
     int pauseOffsetMillis = -200;
 
+    /** Other patterns of contention, in which no organization is paused. */
+    static final class Pattern {
+        @Option(
+                names = "--contended",
+                paramLabel = "PERCENT",
+                description =
+                        "Instead, without a pause: 300 rounds with this share of their capacity on 30-fold shared resources.")
+        @Nullable
+        Integer sharedPercent;
+
+        @Option(
+                names = "--adjacent",
+                paramLabel = "N",
+                description =
+                        "Instead, without a pause: a chain of 96 rounds that each need N of the 2 resources that they share with their neighbors.")
+        @Nullable
+        Integer neededCount;
+    }
+
+    @ArgGroup
+    Pattern pattern = new Pattern();
+
     @Override
     Workload createWorkload(Traffic traffic) {
+        if (pattern.sharedPercent != null) {
+            return ContentionWorkload.createRandom(
+                    traffic, requireInRange("--contended", pattern.sharedPercent, 0, 100));
+        }
+        if (pattern.neededCount != null) {
+            return ContentionWorkload.createChain(traffic, requireInRange("--adjacent", pattern.neededCount, 0, 2));
+        }
         return GridlockWorkload.create(
                 traffic,
                 requireInRange("--resources", resourceCount, 1, 10_000),

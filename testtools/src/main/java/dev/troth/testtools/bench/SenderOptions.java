@@ -78,6 +78,9 @@ final class SenderOptions {
                     "Long-poll every organization's effect feed, and report the time from a deadline to its effects.")
     boolean readFeeds;
 
+    @Option(names = "--acknowledge", description = "As --feeds, and acknowledge every effect, so that no round warns.")
+    boolean acknowledgeEffects;
+
     LoadOptions toLoadOptions(boolean grid, int pledgeCount) {
         Transport selected = requireNonNullElse(transport, grid && !batch ? Transport.UNARY : Transport.STREAM);
         if (batch && selected != Transport.STREAM) {
@@ -95,6 +98,7 @@ final class SenderOptions {
                         : Duration.ofSeconds(requireInRange("--setup-seconds", setupSeconds, 1, MAX_SECONDS)),
                 Duration.ofSeconds(requireInRange("--drain-seconds", drainSeconds, 1, MAX_SECONDS)),
                 requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT),
-                readFeeds);
+                readFeeds || acknowledgeEffects,
+                acknowledgeEffects);
     }
 }

@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
 abstract class WorkloadCommand implements Callable<Integer> {
     private static final int DEFAULT_ORGANIZATION_COUNT = 4;
     private static final int MAX_RUN_COUNT = 20;
+    private static final Duration WARMUP_TIMEOUT = Duration.ofMinutes(2);
     private static final List<String> NEW_CLUSTER_OPTIONS = List.of(
             "--organizations",
             "--replicas",
@@ -129,6 +130,10 @@ abstract class WorkloadCommand implements Callable<Integer> {
         if (temporary) {
             printProgress("starting " + cluster.getReplicas().size() + " replicas in " + cluster.getDirectory());
             cluster.start();
+        }
+        try (ClusterMonitor monitor = new ClusterMonitor(cluster)) {
+            printProgress("waiting for the replicas' warm-up");
+            monitor.awaitWarmup(cluster.getReplicas(), WARMUP_TIMEOUT);
         }
         List<JsonObject> reports;
         try (BenchmarkSeries series = new BenchmarkSeries(cluster, options, this::printProgress)) {

@@ -1,0 +1,62 @@
+package dev.troth.node.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.view.BlockOutput;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class WarmupTest {
+    @Test
+    void syntheticMarketDecidesEveryRoundAndIssuesEffects() {
+        List<BlockOutput> outputs = new ArrayList<>();
+        var api = new SyntheticApi(SyntheticMarket.ORGANIZATION_IDS.getFirst());
+        new SyntheticMarket(1_800_000_000_000L, new SplittableRandom(1), block -> {
+                    api.onCertified(block);
+                    outputs.add(block.output());
+                })
+                .clearRounds(100);
+
+        assertThat(outputs.stream().flatMap(output -> output.roundUpdates().stream()))
+                .filteredOn(update -> update.getStatus() != RoundStatus.ROUND_STATUS_OPEN)
+                .hasSize(100 * SyntheticMarket.ORGANIZATION_IDS.size())
+                .extracting(RoundUpdate::getStatus)
+                .contains(RoundStatus.ROUND_STATUS_FINALIZED, RoundStatus.ROUND_STATUS_ABORTED);
+        assertThat(outputs.stream().mapToInt(output -> output.effects().size()).sum())
+                .isGreaterThan(100);
+    }
+
+    @Test
+    void endsAfterTheBlockInWhichTheStateNeedsItsMemory() {
+        var freeBytes = new AtomicLong(Warmup.MIN_FREE_HEAP_BYTES + 1);
+
+        assertThat(new Warmup(freeBytes::get).clearMarkets(freeBytes::decrementAndGet))
+                .isFalse();
+
+        assertThat(freeBytes).hasValue(Warmup.MIN_FREE_HEAP_BYTES - 1);
+    }
+
+    @Test
+    void throttleSleepsInProportionToTheTimeWithoutACore() {
+        var wallNanos = new AtomicLong();
+        var cpuNanos = new AtomicLong();
+        List<Long> sleepsMillis = new ArrayList<>();
+        var throttle = new CpuThrottle(wallNanos::get, cpuNanos::get, nanos -> {
+            sleepsMillis.add(nanos / 1_000_000);
+            wallNanos.addAndGet(nanos);
+        });
+
+        for (long waitedMillis : List.of(0L, 5L, 500L, 0L)) {
+            cpuNanos.addAndGet(20_000_000);
+            wallNanos.addAndGet((20 + waitedMillis) * 1_000_000);
+            throttle.sleepIfContended();
+        }
+
+        assertThat(sleepsMillis).containsExactly(0L, 50L, 1_000L, 0L);
+    }
+}
