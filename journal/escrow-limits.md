@@ -65,3 +65,13 @@ cache of windows, which is now allocated, and charged, only while it has a windo
 and for their terms would need more heap in all, and 4,000 schedules of two days would have reached the second.
 
 A full pool of pending pledges must not let silent homes block the others, so each home keeps a share of 1 MiB.
+
+## A share for each subject
+
+One gateway committed 12,000 devices to tomorrow's quarter hours, and every other pledge of its organization then got 429. From rules version 4 a subject may use 15 times what is free,
+as a token may use once that in the API's pools. One subject leaves a 16th, and n leave 1/(15n + 1). Comparing with the average would need a sum over all subjects, and would refuse half of
+10,000 equal ones early. The sums are computed only while under a 16th is free.
+
+A commitment records no subject, so a resource's windows count for the last subject that began to pledge it. A pledge is tested against that subject and its own.
+
+Not built: the limit is still 1 GiB at any heap. Deriving it from the leader's logged heap would crash a follower with 8 GiB, which is safe today, so it needs an admin's logged setting.

@@ -97,3 +97,12 @@ One agent's large conditions filled its owner's share of a home, and the pause t
 The home cannot tell subjects apart, and the owner does not know the home's memory. So the home now reports two levels, at a quarter and a 16th left, and the
 owner refuses large pledges and the subjects that use at least its average. A limit by size alone would let one agent fill the share with small pledges. A limit by
 subject alone would not help an organization with one token. The cost is that a single subject gets 15/16 of the share, or 3/4 with large conditions.
+
+## Rules version 4: an extended window that is reserved
+
+This repeats the rejected attempt with three changes. The factor is 4, so all extensions together are 3/16 of the budget. The home subtracts them from its free memory until each owner has
+acknowledged the reduction, so an unreachable owner costs 2.5 MiB at 1 GiB among 60 organizations, and no excess. And a peer that has never been sent a message knows no round, so the
+unlimited initial window is not honoured for it.
+
+The stampede test admits 3,749 pledges, against 939, and offers in flight survive a smaller heap. The remaining cost: after a heap has shrunk, the home accepts up to the earlier window
+beyond its budget, from each owner that has not yet heard of it. A retryable answer would avoid that, but a pledge would go from `REFUSED` to `ACCEPTED`. It has not run on real processes.

@@ -20,8 +20,16 @@ public final class FlowWindows {
      * @param offerBytes what the peer's accepted offers are charged
      * @param offerHeadroomBytes what its offers may still be charged
      * @param roundsFit whether the heap has memory for more rounds
+     * @param freePercent of the heap's budget
+     * @param mayHaveOffers whether the peer can know a round, and so have offers in flight
      */
-    public record ReceiverMemory(long heapWindowBytes, long offerBytes, long offerHeadroomBytes, boolean roundsFit) {}
+    public record ReceiverMemory(
+            long heapWindowBytes,
+            long offerBytes,
+            long offerHeadroomBytes,
+            boolean roundsFit,
+            long freePercent,
+            boolean mayHaveOffers) {}
 
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     /** For all peers of a receiver together. */
@@ -35,6 +43,11 @@ public final class FlowWindows {
 
     /** Without this hysteresis, a home at its limit could pause and resume in every block. */
     private static final long RESUME_HEADROOM_BYTES = 1 << 20;
+
+    private static final int EXTENSION_FACTOR = 4;
+    // The window for offers is extended from the first of these, until the free memory falls below the second.
+    private static final int MIN_FREE_PERCENT_TO_EXTEND = 60;
+    private static final int MIN_FREE_PERCENT_WHILE_EXTENDED = 50;
 
     private static final int RELEASES_PER_WINDOW = 4;
 
@@ -50,6 +63,13 @@ public final class FlowWindows {
             state.clearSentRoundBytes();
         }
         state.setSendWindowBytes(clampWindowBytes(message.getWindowBytes())).setSendPaused(message.getOffersPaused());
+        state.setSendWindowExtended(message.getOfferWindowExtended());
+        state.setAcknowledgementDue(state.getAcknowledgementDue() || message.getOfferWindowReduced());
+        if (message.getReductionAcknowledged()) {
+            // A further reduction, which the peer has not acknowledged, is announced by the next update.
+            state.setPreviousOfferWindowBytes(state.getReducedOfferWindowBytes())
+                    .clearReducedOfferWindowBytes();
+        }
         state.setSendPressureValue(
                 Math.clamp(message.getOfferPressureValue(), 0, OfferPressure.OFFER_PRESSURE_HIGH_VALUE));
         removeSentRounds(Math.max(0, message.getReleasedRoundBytes()));
@@ -57,7 +77,11 @@ public final class FlowWindows {
 
     /** Returns whether the peer admits another offer while {@code pendingBytes} of charges await its answer. */
     public boolean canSendOffer(long pendingBytes, int peerCount) {
-        return !state.getSendPaused() && pendingBytes < getOfferWindowBytes(state.getSendWindowBytes(), peerCount);
+        return !state.getSendPaused()
+                && pendingBytes
+                        < getOfferWindowBytes(
+                                state.getSendWindowBytes() * (state.getSendWindowExtended() ? EXTENSION_FACTOR : 1),
+                                peerCount);
     }
 
     public OfferPressure getSendPressure() {
@@ -110,11 +134,20 @@ public final class FlowWindows {
      * the window is allowed, because the two sides add a new organization at different times.
      */
     public boolean tryAddExcessOffer(long chargeBytes, int peerCount) {
-        if (state.getExcessOfferBytes() >= 2 * getOfferWindowBytes(state.getReceiveWindowBytes(), peerCount)) {
+        if (state.getExcessOfferBytes() >= getReceiveOfferWindowBytes(peerCount) + getHonouredWindowBytes(peerCount)) {
             return false;
         }
         state.setExcessOfferBytes(state.getExcessOfferBytes() + chargeBytes);
         return true;
+    }
+
+    /** Returns the memory to keep free for the extension of the peer's window, which it may use until it acknowledges its end. */
+    public long getReservedBytes(int peerCount) {
+        long windowBytes = state.getReceiveWindowBytes();
+        return Math.min(
+                        getHonouredWindowBytes(peerCount),
+                        getOfferWindowBytes(EXTENSION_FACTOR * windowBytes, peerCount))
+                - getOfferWindowBytes(windowBytes, peerCount);
     }
 
     /**
@@ -138,7 +171,20 @@ public final class FlowWindows {
         if (!paused) {
             state.clearExcessOfferBytes();
         }
+        boolean isElastic = commonRules.has(Feature.ELASTIC_OFFER_WINDOW);
+        // A window that was raised to the minimum already exceeds its share of the heap.
+        boolean isExtended = isElastic
+                && memory.heapWindowBytes() >= MIN_WINDOW_BYTES
+                && memory.freePercent()
+                        >= (state.getReceiveWindowExtended()
+                                ? MIN_FREE_PERCENT_WHILE_EXTENDED
+                                : MIN_FREE_PERCENT_TO_EXTEND);
+        boolean hasAcknowledgement =
+                state.getPreviousOfferWindowBytes() != 0 && state.getReducedOfferWindowBytes() == 0;
         if (windowBytes == state.getReceiveWindowBytes()
+                && isExtended == state.getReceiveWindowExtended()
+                && !state.getAcknowledgementDue()
+                && !hasAcknowledgement
                 && paused == state.getReceivePaused()
                 && pressure == state.getReceivePressure()
                 && releasedBytes == 0) {
@@ -147,6 +193,9 @@ public final class FlowWindows {
         if (windowBytes == 0 && state.getReceiveWindowBytes() != 0) {
             state.clearReceivedRoundBytes();
         }
+        long honouredBytes = getHonouredWindowBytes(peerCount);
+        boolean acknowledges = isElastic && state.getAcknowledgementDue();
+        state.clearAcknowledgementDue().setReceiveWindowExtended(isExtended);
         state.setReceiveWindowBytes(windowBytes).setReceivePaused(paused).setReceivePressure(pressure);
         removeReceivedRounds(releasedBytes);
         return FlowControl.newBuilder()
@@ -154,7 +203,33 @@ public final class FlowWindows {
                 .setOffersPaused(paused)
                 .setReleasedRoundBytes(releasedBytes)
                 .setOfferPressure(pressure)
+                .setOfferWindowExtended(isExtended)
+                .setOfferWindowReduced(isElastic && memory.mayHaveOffers() && recordReduction(honouredBytes, peerCount))
+                .setReductionAcknowledged(acknowledges)
                 .build();
+    }
+
+    /** Returns whether to ask for an acknowledgement. At most one is outstanding. */
+    private boolean recordReduction(long honouredBytes, int peerCount) {
+        long windowBytes = getReceiveOfferWindowBytes(peerCount);
+        if (state.getReducedOfferWindowBytes() != 0) {
+            state.setPreviousOfferWindowBytes(honouredBytes);
+            state.setReducedOfferWindowBytes(Math.max(state.getReducedOfferWindowBytes(), windowBytes));
+            return false;
+        }
+        boolean isReduced = windowBytes < honouredBytes;
+        state.setPreviousOfferWindowBytes(isReduced ? honouredBytes : 0);
+        state.setReducedOfferWindowBytes(isReduced ? windowBytes : 0);
+        return isReduced;
+    }
+
+    private long getHonouredWindowBytes(int peerCount) {
+        return Math.max(getReceiveOfferWindowBytes(peerCount), state.getPreviousOfferWindowBytes());
+    }
+
+    private long getReceiveOfferWindowBytes(int peerCount) {
+        return getOfferWindowBytes(
+                state.getReceiveWindowBytes() * (state.getReceiveWindowExtended() ? EXTENSION_FACTOR : 1), peerCount);
     }
 
     FlowControlRow toRow() {

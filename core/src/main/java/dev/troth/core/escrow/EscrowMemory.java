@@ -7,6 +7,8 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,13 @@ final class EscrowMemory {
     /** Each home may have this fraction of the limit on pending pledges, whatever the others have. */
     private static final long PENDING_SHARE_COUNT = 128;
 
+    /** A subject may use this multiple of the memory that is free. */
+    private static final long SHARE_OF_FREE_BYTES = 15;
+
     private final EscrowLimits limits;
+    /** A resource's windows count for the last subject that began to pledge it. */
+    private final Map<String, long[]> windowCountsBySubject = new HashMap<>();
+
     private long resourceBytes;
     private long pledgeBytes;
 
@@ -60,6 +68,12 @@ final class EscrowMemory {
         int windowCount = resource.getHoldings().getWindowCount();
         windowCount += windowCount > 0 ? 1 : 0;
         pledgeBytes += WINDOW_BYTES * (windowCount - resource.chargedWindowCount);
+        if (resource.chargedSubjectCount == resource.getSubjectCount()) {
+            addSubjectWindows(resource, resource.chargedSubjectCount, windowCount - resource.chargedWindowCount);
+        } else {
+            addSubjectWindows(resource, resource.chargedSubjectCount, -resource.chargedWindowCount);
+            addSubjectWindows(resource, resource.getSubjectCount(), windowCount);
+        }
         resource.chargedWindowCount = windowCount;
         if (resource.chargedVersion != resource.getVersion()
                 || resource.chargedSubjectCount != resource.getSubjectCount()) {
@@ -124,6 +138,50 @@ final class EscrowMemory {
                         "the first pledge of subject=" + subject + " on resource " + resource.getId() + " needs ",
                         estimateResourceBytes(holdings.getLimits(), resource.getSubjectCount() + 1)
                                 - resource.chargedBytes);
+    }
+
+    /** Returns whether so little is free that a subject can have reached its share. */
+    boolean isScarce(long remainingHeapBytes) {
+        return pledgeBytes > SHARE_OF_FREE_BYTES * getFreePledgeBytes(remainingHeapBytes);
+    }
+
+    /**
+     * Returns why {@code subject} has to leave the free memory to others, or null.
+     *
+     * @param undecidedBytes of the subject's pledges in rounds without an outcome
+     */
+    @Nullable
+    ApiError checkSubjectShare(
+            String subject, @Nullable ResourceActor resource, long undecidedBytes, long remainingHeapBytes) {
+        long windowCount = getSubjectWindowCount(subject);
+        if (resource != null && resource.getSubjectCount() > 0) {
+            windowCount = Math.max(
+                    windowCount, getSubjectWindowCount(resource.getSubjects().getLast()));
+        }
+        long freeBytes = getFreePledgeBytes(remainingHeapBytes);
+        return undecidedBytes + WINDOW_BYTES * windowCount <= SHARE_OF_FREE_BYTES * freeBytes
+                ? null
+                : ApiErrors.create(
+                        ERROR_CODE_OVERLOADED,
+                        "the pledges and commitments of subject=" + subject + " have reached their share of this"
+                                + " organization's limit of " + limits.maxPledgeBytes()
+                                + " bytes, or of its heap; the last " + freeBytes + " bytes are for other subjects");
+    }
+
+    private long getFreePledgeBytes(long remainingHeapBytes) {
+        return Math.max(0, Math.min(remainingHeapBytes, limits.maxPledgeBytes() - pledgeBytes));
+    }
+
+    private long getSubjectWindowCount(String subject) {
+        long[] counter = windowCountsBySubject.get(subject);
+        return counter == null ? 0 : counter[0];
+    }
+
+    private void addSubjectWindows(ResourceActor resource, int subjectCount, int windowCount) {
+        if (subjectCount > 0 && windowCount != 0) {
+            windowCountsBySubject.computeIfAbsent(resource.getSubject(subjectCount - 1), _ -> new long[1])[0] +=
+                    windowCount;
+        }
     }
 
     /** Returns why no pledge can be sent to {@code homeId}, or null. Homes that do not answer cannot block the others. */

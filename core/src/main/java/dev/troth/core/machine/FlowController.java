@@ -38,12 +38,14 @@ final class FlowController {
 
     private final Actors actors;
     private final long maxChargedBytes;
+    /** At the start of the block. */
+    private final long remainingHeapBytes;
 
     /** Call it before the block's first input. */
     FlowController(Actors actors, Block block) {
         this.actors = actors;
         maxChargedBytes = isEnabled() && block.hasMaxChargedBytes() ? block.getMaxChargedBytes() : Long.MAX_VALUE;
-        updateRemainingHeapBytes();
+        remainingHeapBytes = updateRemainingHeapBytes();
     }
 
     /** Call it after a valid message has been executed. */
@@ -73,6 +75,12 @@ final class FlowController {
     /** Returns why a new pledge cannot be offered to {@code homeId} now, or null. */
     @Nullable
     ApiError checkOffer(String homeId, String subject, PledgeTerms terms) {
+        ApiError excess = actors.log.getRules().has(Feature.SUBJECT_SHARES)
+                ? actors.escrow.checkSubjectShare(subject, terms.getResource(), remainingHeapBytes)
+                : null;
+        if (excess != null) {
+            return excess;
+        }
         FlowWindows windows = findWindows(homeId);
         boolean admitted = windows != null
                 ? windows.canSendOffer(actors.escrow.getPendingChargeBytes(homeId), getPeerCount())
@@ -98,6 +106,7 @@ final class FlowController {
         long heapWindowBytes = maxChargedBytes >= SUFFICIENT_CHARGED_BYTES
                 ? 0
                 : Math.max(1, maxChargedBytes / WINDOW_DIVISOR / getPeerCount());
+        long freePercent = 100 - 100 * actors.getChargedBytes() / Math.max(1, maxChargedBytes);
         RoundAdmission admission = actors.rounds.getAdmission();
         for (String peerId : actors.organization.getOrganizationIds()) {
             FlowWindows windows = findWindows(peerId);
@@ -108,7 +117,9 @@ final class FlowController {
                                     heapWindowBytes,
                                     admission.getOfferBytes(peerId),
                                     admission.getOfferHeadroomBytes(peerId),
-                                    roundsFit),
+                                    roundsFit,
+                                    freePercent,
+                                    actors.streams.hasSentTo(peerId)),
                             actors.streams.selectCommonRules(actors.log.getRules(), List.of(peerId)),
                             getPeerCount());
             if (update != null) {
@@ -150,9 +161,17 @@ final class FlowController {
     }
 
     private long updateRemainingHeapBytes() {
-        long remainingBytes = maxChargedBytes - actors.getChargedBytes();
+        long remainingBytes = maxChargedBytes - actors.getChargedBytes() - sumReservedBytes();
         actors.rounds.getAdmission().setOfferLimits(remainingBytes, getPeerCount());
         return remainingBytes;
+    }
+
+    private long sumReservedBytes() {
+        if (maxChargedBytes >= SUFFICIENT_CHARGED_BYTES
+                || !actors.log.getRules().has(Feature.ELASTIC_OFFER_WINDOW)) {
+            return 0;
+        }
+        return actors.streams.sumReservedOfferBytes(getPeerCount());
     }
 
     private boolean isEnabled() {

@@ -120,6 +120,10 @@ public enum Feature {
     FLOW_CONTROL(3),
     /** Before a home pauses an owner, that owner refuses its largest pledges and its heaviest subjects. */
     OFFER_PRESSURE(4),
+    /** A home with free memory extends its windows for offers, and honours a window until its reduction is acknowledged. */
+    ELASTIC_OFFER_WINDOW(4),
+    /** The last of an organization's memory for pledges is for the subjects that use little. */
+    SUBJECT_SHARES(4),
 
     /** A block can have {@code behind_stall}. */
     STALL_BLOCKS(3),

@@ -67,7 +67,7 @@ class FlowWindowsTest {
 
     private FlowControl updateReceiver(long windowBytes, long offerHeadroomBytes, boolean roundsFit) {
         return receiver.updateReceiveLimits(
-                new FlowWindows.ReceiverMemory(windowBytes, 0, offerHeadroomBytes, roundsFit),
+                new FlowWindows.ReceiverMemory(windowBytes, 0, offerHeadroomBytes, roundsFit, 0, true),
                 isDeferrable ? Rules.VERSION_4 : Rules.VERSION_3,
                 1);
     }

@@ -108,6 +108,26 @@ class EscrowLimitsTest extends ResourceScenario {
     }
 
     @Test
+    void leavesTheLastMemoryToSubjectsWithoutManyCommitments() {
+        putResources(10, "east:d0", "east:d1", "east:d2", "east:d3");
+        ApiError refusal = ApiError.getDefaultInstance();
+        for (int hour = 1; hour <= MAX_WINDOW_COUNT; hour++) {
+            String roundId = openRound(createWindow(hour, hour + 1), 2_000L * hour);
+            for (int device = 0; device < 4; device++) {
+                refusal = getRefusal(submitPledge(roundId, hour + "-" + device, createFirm("east:d" + device, 1)));
+            }
+            federation.runUntil(Requests.START + 2_000L * hour + 1_000);
+        }
+        federation.storeCheckpoints();
+        String emergencyId = openRound(createWindow(1, 2), HOUR);
+
+        assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_OVERLOADED);
+        assertThat(getRefusal(federation.execute("east", ADMIN, createSubmit(emergencyId, "p", createFirm(BATTERY, 1))))
+                        .getMessage())
+                .isEmpty();
+    }
+
+    @Test
     void chargesAPledgeForItsCondition() {
         PledgeTerms.Builder terms = createFirm(BATTERY, 1);
         for (int index = 0; index < 200; index++) {

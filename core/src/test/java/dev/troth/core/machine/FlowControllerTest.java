@@ -19,10 +19,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.clearing.OfferMemory;
 import dev.troth.core.codec.PledgeTermsCodec;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Role;
+import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,8 +37,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @EnumSource(names = {"VERSION_3", "VERSION_4"})
 class FlowControllerTest extends FlowScenario {
+    private final boolean isElastic;
+
     FlowControllerTest(Rules rules) {
         super(rules);
+        isElastic = rules.has(Feature.ELASTIC_OFFER_WINDOW);
     }
 
     @Test
@@ -53,11 +59,10 @@ class FlowControllerTest extends FlowScenario {
         assertThat(listAnswerCodes()).hasSize(inFlightCount + localCount).containsOnly(ERROR_CODE_UNSPECIFIED);
     }
 
-    /** Passes while the fault exists: the home judges offers in flight by its new window. The control keeps the window. */
+    /** Under version 3, the home judges offers in flight by its new window. The control keeps the window. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag("known-issue")
-    void givesOffersInFlightAFinalRefusalIfTheWindowShrinks(boolean shrinksWindow) {
+    void acceptsOffersInFlightIfTheWindowShrinks(boolean shrinksWindow) {
         putResources(1_000_000, "home:plant", "west:plant");
         openRound("home:first", createRoundTerms(1).setDeadlineMillis(START + HOUR));
         federation.isolate("west", START + 60_000);
@@ -73,21 +78,56 @@ class FlowControllerTest extends FlowScenario {
 
         assertThat(getPledge("west:n0").getStatus()).isEqualTo(PLEDGE_STATUS_ACCEPTED);
         assertThat(getPledge("west:n199").getRefusal().getCode())
-                .isEqualTo(shrinksWindow ? ERROR_CODE_ROUND_FULL : ERROR_CODE_UNSPECIFIED);
+                .isEqualTo(shrinksWindow && !isElastic ? ERROR_CODE_ROUND_FULL : ERROR_CODE_UNSPECIFIED);
     }
 
     @Test
     void admitsAStampedeOfConditionalPledgesInOneWindow() {
-        // The window of a heap of 8 GiB among 60 organizations.
-        assertThat(countConditionalPledgesInWindow((256L << 20) / 59)).isBetween(3_000, 6_000);
+        // The window of a heap of 8 GiB among 60 organizations, which no extension exceeds.
+        assertThat(countConditionalPledgesInWindow((256L << 20) / 59 / (isElastic ? 4 : 1)))
+                .isBetween(3_000, 6_000);
     }
 
-    /** Passes while the fault exists: the window ignores that the home's memory is free. */
+    /** Under version 3, the window ignores that the home's memory is free. */
     @Test
-    @Tag("known-issue")
-    void refusesMostOfAStampedeAtAnIdleHomeWithASmallHeap() {
+    void admitsAStampedeAtAnIdleHomeWithASmallHeap() {
         // The window of a heap of 1 GiB among 60 organizations.
-        assertThat(countConditionalPledgesInWindow((806L << 20) / 16 / 59)).isBetween(800, 1_000);
+        assertThat(countConditionalPledgesInWindow((806L << 20) / 16 / 59))
+                .isBetween(isElastic ? 3_200 : 800, isElastic ? 4_000 : 1_000);
+    }
+
+    @Test
+    void keepsMemoryFreeForTheExtendedWindowsOfUnreachableOwners() {
+        long budgetBytes = 2 * BUDGET_BYTES;
+        federation.getOrganization("home").maxChargedBytes = budgetBytes;
+        putResources(1_000_000, "home:plant", "east:plant", "west:plant", "north:plant");
+        openRound("home:first", createRoundTerms(1).setDeadlineMillis(START + HOUR));
+        for (String ownerId : List.of("west", "north")) {
+            federation.isolate(ownerId, START + 60_000);
+            PledgeTerms.Builder terms = createLargeTerms(ownerId);
+            assertThat(countAdmitted(ownerId, AGENT, 50, () -> createSubmit("home:first", createName(), terms)))
+                    .isBetween(isElastic ? 30 : 7, isElastic ? 40 : 10);
+        }
+        PledgeTerms.Builder filler = createFirm("east:plant", 1);
+        for (int kw = 1; kw <= 30; kw++) {
+            filler.getConditionBuilder()
+                    .getAnyOfBuilder()
+                    .addConditionsBuilder()
+                    .setTotalAtLeastKw(kw);
+        }
+        // Version 4 refuses one subject before the home is full.
+        for (int index = 0; index < 2; index++) {
+            repeatUntilRefused(
+                    "east",
+                    Requests.createCaller("admin-" + index, Role.ROLE_ADMIN),
+                    50,
+                    () -> createSubmit("home:first", createName(), filler));
+        }
+
+        federation.runUntil(START + 61_000);
+
+        assertThat(listAnswerCodes()).containsOnly(ERROR_CODE_UNSPECIFIED);
+        assertThat(getChargedBytes("home")).isBetween(budgetBytes - 4 * WINDOW_BYTES, budgetBytes + 3 * WINDOW_BYTES);
     }
 
     @ParameterizedTest
