@@ -10,3 +10,8 @@ read. A 413 is logged. The `optOut`s of a request are logged before its `optIn`s
 ask for answers to only some events: a trip of a later one would have no way in.
 
 `OpenAdrTest.acceptsAnAnswerToEveryEventOfALargeDistribution` shows it. A VEN with 20,000 events may now send 41 MB.
+
+## The answers were logged one by one
+
+A request with 2,976 answers then took one commit for each, and got 503. If every answer matches a sent event and no two share an effect, the adapter now sends 256 at a time,
+and the sequential pass finds them logged. Other requests keep their order.

@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * this process can produce an incomplete one. A failed read keeps its progress.
  */
 final class ClientEffectLog implements EffectLog {
+    private static final int MAX_CONCURRENT_RESPONSES = 256;
     private static final int PAGE_SIZE = 1000;
     private static final int MAX_PLEDGE_PAGE_SIZE = 10_000;
 
@@ -259,6 +261,27 @@ final class ClientEffectLog implements EffectLog {
                             .setReason(reason)
                             .build()));
             responsesById.put(effectId, pledge.getEffectResponse());
+        }
+    }
+
+    @Override
+    public void sendResponses(List<RespondToEffectRequest> requests) {
+        requests.stream()
+                .filter(request -> responsesById.get(request.getEffectId()) != request.getResponse())
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_RESPONSES, this::trySendResponse))
+                .forEach(responsesById::putAll);
+    }
+
+    /** Returns the logged response by effect id, or nothing after a definite refusal. */
+    private Map<String, EffectResponse> trySendResponse(RespondToEffectRequest request) {
+        try {
+            Pledge pledge = await(client.withoutReceiptVerification().respondToEffect(request));
+            return Map.of(request.getEffectId(), pledge.getEffectResponse());
+        } catch (ApiException e) {
+            if (e.getError().getRetryable()) {
+                throw e;
+            }
+            return Map.of();
         }
     }
 

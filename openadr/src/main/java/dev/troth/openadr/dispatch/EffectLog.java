@@ -1,6 +1,7 @@
 package dev.troth.openadr.dispatch;
 
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.RespondToEffectRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -61,4 +62,10 @@ interface EffectLog {
 
     /** Writes nothing if the last snapshot had this response already. */
     void recordResponse(String effectId, EffectResponse response, String reason);
+
+    /**
+     * May log responses to distinct effects concurrently, so that {@link #recordResponse}, which must follow for each, has
+     * nothing to write. It leaves refusals to that method.
+     */
+    default void sendResponses(List<RespondToEffectRequest> requests) {}
 }

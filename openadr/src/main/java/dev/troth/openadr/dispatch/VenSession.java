@@ -4,6 +4,7 @@ import dev.troth.client.TrothClient;
 import dev.troth.openadr.dispatch.Confirmations.Cause;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Path;
@@ -194,6 +195,7 @@ public final class VenSession {
      */
     public Reply recordOpts(ReceivedOpts received) {
         Map<String, Event> currentEvents = readCurrentEvents().eventsById();
+        sendIndependentResponses(received);
         Reply firstRefusal = Reply.OK;
         for (Opt opt : received.opts()) {
             Reply reply = recordOpt(opt, findAnsweredEvent(received, opt), currentEvents);
@@ -201,6 +203,34 @@ public final class VenSession {
         }
         storeState();
         return firstRefusal;
+    }
+
+    /** Logged one by one, a month's answers would outlast the request. Answers that share an effect keep their order. */
+    private void sendIndependentResponses(ReceivedOpts received) {
+        Map<String, RespondToEffectRequest> requestsById = new LinkedHashMap<>();
+        for (Opt opt : received.opts()) {
+            Event event = findAnsweredEvent(received, opt).orElse(null);
+            if (event == null || isAmbiguous(opt, event, /* isMatched= */ true)) {
+                return;
+            }
+            if (event.cancelled()) {
+                continue;
+            }
+            for (CertifiedEffect effect : event.withoutEndedEffects(now).effects()) {
+                var request = RespondToEffectRequest.newBuilder()
+                        .setEffectId(effect.id())
+                        .setResponse(toResponse(opt))
+                        .setReason(ResponseReasons.formatOpt(opt));
+                if (requestsById.put(effect.id(), request.build()) != null) {
+                    return;
+                }
+            }
+        }
+        log.sendResponses(List.copyOf(requestsById.values()));
+    }
+
+    private static EffectResponse toResponse(Opt opt) {
+        return opt.optIn() ? EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED : EffectResponse.EFFECT_RESPONSE_DECLINED;
     }
 
     private synchronized Optional<Event> findAnsweredEvent(ReceivedOpts received, Opt opt) {
@@ -233,9 +263,7 @@ public final class VenSession {
     }
 
     private Reply logOpt(Opt opt, List<CertifiedEffect> effects) {
-        EffectResponse response =
-                opt.optIn() ? EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED : EffectResponse.EFFECT_RESPONSE_DECLINED;
-        return logResponses(effects, response, ResponseReasons.formatOpt(opt));
+        return logResponses(effects, toResponse(opt), ResponseReasons.formatOpt(opt));
     }
 
     private Reply logResponses(List<CertifiedEffect> effects, EffectResponse response, String reason) {
