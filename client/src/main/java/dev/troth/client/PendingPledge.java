@@ -17,7 +17,10 @@ final class PendingPledge {
 
     final CompletableFuture<PledgeResponse> response = new CompletableFuture<>();
     private final long expiresAtNanos;
+    final long submittedAtNanos = System.nanoTime();
+
     int sendCount;
+    long sentAtNanos;
     long resendAtNanos;
 
     @Nullable

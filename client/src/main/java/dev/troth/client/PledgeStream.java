@@ -140,6 +140,7 @@ public final class PledgeStream implements AutoCloseable {
                     event.run();
                 }
                 long nowNanos = System.nanoTime();
+                unsent.setTime(nowNanos);
                 collectUnsent(nowNanos);
                 expirePledges(nowNanos);
                 sendBatches(nowNanos);
@@ -325,6 +326,10 @@ public final class PledgeStream implements AutoCloseable {
                 serving |= result.getError().getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE;
                 PendingPledge pledge = inFlight.remove(result.getIndex());
                 String homeId = pledge != null ? pledge.homeId : expiredHomeIdsByIndex.remove(result.getIndex());
+                // The answer to a repeat can come from the replica's archive.
+                if (pledge != null && pledge.sendCount == 1 && result.hasMessageProof()) {
+                    unsent.recordAnswer(pledge, nowNanos);
+                }
                 if (homeId != null) {
                     unsent.recordResult(homeId);
                 }

@@ -1,6 +1,8 @@
 package dev.troth.client;
 
+import dev.troth.protocol.CongestionWindow;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's unsent pledges, served round-robin by home. A replica stops reading a stream that has too many pledges
- * without a result, so each home may use only three quarters of the capacity that the others leave. Not thread-safe.
+ * without a result, so each home may use only three quarters of the capacity that the others leave, and its {@link
+ * CongestionWindow}. Not thread-safe.
  */
 final class SendQueue {
     /** The replica's limit for one stream. */
@@ -22,13 +25,25 @@ final class SendQueue {
 
     private static final class Home {
         final ArrayDeque<PendingPledge> pledges = new ArrayDeque<>();
+        final CongestionWindow window = new CongestionWindow();
         int inFlightCount;
+
+        Deque<PendingPledge> orderPledges(long nowNanos) {
+            boolean isOverdue =
+                    nowNanos - pledges.getFirst().submittedAtNanos >= CongestionWindow.MAX_ORDERED_WAIT_NANOS;
+            return isOverdue && inFlightCount + pledges.size() > window.getLimit() ? pledges.reversed() : pledges;
+        }
     }
 
     private final Map<String, Home> homesById = new HashMap<>();
     private final ArrayDeque<Home> nonEmptyHomes = new ArrayDeque<>();
     private int size;
     private int inFlightCount;
+    private long nowNanos = System.nanoTime();
+
+    void setTime(long nanos) {
+        nowNanos = nanos;
+    }
 
     int size() {
         return size;
@@ -61,9 +76,10 @@ final class SendQueue {
         for (int index = 0; index < nonEmptyHomes.size(); index++) {
             Home home = nonEmptyHomes.getFirst();
             int freeCount = MAX_IN_FLIGHT_COUNT - inFlightCount;
-            if (home.inFlightCount < 3 * (freeCount - RESERVED_COUNT)
-                    || home.inFlightCount * RESERVE_DIVISOR < freeCount) {
-                return home.pledges.getFirst();
+            boolean hasShare = home.inFlightCount < 3 * (freeCount - RESERVED_COUNT)
+                    || home.inFlightCount * RESERVE_DIVISOR < freeCount;
+            if (hasShare && home.inFlightCount < home.window.getLimit()) {
+                return home.orderPledges(nowNanos).getFirst();
             }
             nonEmptyHomes.addLast(nonEmptyHomes.removeFirst());
         }
@@ -73,13 +89,19 @@ final class SendQueue {
     /** Removes the pledge that {@link #findSendable} returned, and counts it until {@link #recordResult}. */
     void markSent() {
         Home home = nonEmptyHomes.removeFirst();
-        home.pledges.removeFirst();
+        home.orderPledges(nowNanos).removeFirst().sentAtNanos = nowNanos;
         home.inFlightCount++;
         inFlightCount++;
         size--;
         if (!home.pledges.isEmpty()) {
             nonEmptyHomes.addLast(home);
         }
+    }
+
+    /** Call it before {@link #recordResult}, if the result is the home's answer. */
+    void recordAnswer(PendingPledge pledge, long answerNanos) {
+        Home home = getHome(pledge.homeId);
+        home.window.recordAnswers(1, home.inFlightCount, pledge.sentAtNanos, answerNanos);
     }
 
     void recordResult(String homeId) {
@@ -101,7 +123,9 @@ final class SendQueue {
             }
         }
         nonEmptyHomes.removeIf(home -> home.pledges.isEmpty());
-        homesById.values().removeIf(home -> home.pledges.isEmpty() && home.inFlightCount == 0);
+        homesById
+                .values()
+                .removeIf(home -> home.pledges.isEmpty() && home.inFlightCount == 0 && home.window.isIdle(nowNanos));
     }
 
     void forEach(Consumer<PendingPledge> action) {

@@ -28,16 +28,18 @@ final class AccessControl {
     private final ReplicaService replica;
     private final TokenTable tokens;
     private final AdmissionControl admission;
+    private final AdmissionControl polls;
     private final TokenLease lease;
 
     /** The open streams and long polls, each keyed by the callback that ends it with an error. */
     private final Map<Consumer<ApiError>, Caller> openCalls = new LinkedHashMap<>();
 
-    AccessControl(ReplicaService replica, TokenTable tokens, TokenLease lease, AdmissionControl admission) {
+    AccessControl(ReplicaService replica, TokenTable tokens, TokenLease lease, ApiMemory memory) {
         this.replica = replica;
         this.tokens = tokens;
         this.lease = lease;
-        this.admission = admission;
+        admission = memory.getRequestPool();
+        polls = memory.getPollPool();
     }
 
     /** A token that another replica just created may be missing here, so a miss catches up before it refuses. */
@@ -74,7 +76,7 @@ final class AccessControl {
 
     <T> CompletableFuture<T> runCommand(
             Caller caller, Permission permission, long costBytes, Supplier<CompletableFuture<T>> command) {
-        return runAdmitted(caller, permission, costBytes, 0, command);
+        return runAdmitted(admission, caller, permission, costBytes, 0, command);
     }
 
     /**
@@ -85,27 +87,44 @@ final class AccessControl {
      */
     <T> CompletableFuture<T> runRead(
             Caller caller, Permission permission, long costBytes, Supplier<CompletableFuture<T>> read) {
-        return runAdmitted(caller, permission, costBytes, ApiMemory.COMMAND_RESERVE_BYTES, () -> {
-            CompletableFuture<T> response =
-                    lease.isValid() ? read.get() : lease.renewLease().thenCompose(_ -> read.get());
-            return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
-                    .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
-                    .thenCompose(_ -> {
-                        requireValidToken(caller);
-                        return response;
-                    });
-        });
+        return runAdmitted(
+                admission,
+                caller,
+                permission,
+                costBytes,
+                ApiMemory.COMMAND_RESERVE_BYTES,
+                () -> readUnderLease(caller, read));
+    }
+
+    private <T> CompletableFuture<T> readUnderLease(Caller caller, Supplier<CompletableFuture<T>> read) {
+        CompletableFuture<T> response =
+                lease.isValid() ? read.get() : lease.renewLease().thenCompose(_ -> read.get());
+        return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
+                .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
+                .thenCompose(_ -> {
+                    requireValidToken(caller);
+                    return response;
+                });
     }
 
     /**
      * Runs a read that may wait for an event. It ends early for the same causes as a stream, and if the result is
      * cancelled. {@code read} gets a stage that completes then, and must stop waiting, which releases its charge.
      */
-    <T> CompletableFuture<T> runLongPoll(Caller caller, Function<CompletionStage<?>, CompletableFuture<T>> read) {
+    <T> CompletableFuture<T> runLongPoll(
+            Caller caller, long waitMillis, Function<CompletionStage<?>, CompletableFuture<T>> read) {
         CompletableFuture<T> response = new CompletableFuture<>();
         Consumer<ApiError> endCall = error -> response.completeExceptionally(new ApiException(error));
         Futures.onCompletion(
-                runRead(caller, Permission.READ, RequestCosts.REQUEST_COST, () -> read.apply(response)),
+                waitMillis == 0
+                        ? runRead(caller, Permission.READ, RequestCosts.REQUEST_COST, () -> read.apply(response))
+                        : runAdmitted(
+                                polls,
+                                caller,
+                                Permission.READ,
+                                RequestCosts.POLL_COST,
+                                0,
+                                () -> readUnderLease(caller, () -> read.apply(response))),
                 response::complete,
                 endCall);
         trackCall(caller, response, endCall);
@@ -113,6 +132,7 @@ final class AccessControl {
     }
 
     private <T> CompletableFuture<T> runAdmitted(
+            AdmissionControl pool,
             Caller caller,
             Permission permission,
             long costBytes,
@@ -121,7 +141,7 @@ final class AccessControl {
         return Futures.call(() -> {
             requireValidToken(caller);
             permission.require(caller);
-            return admission.run(caller.getTokenName(), costBytes, reservedBytes, action);
+            return pool.run(caller.getTokenName(), costBytes, reservedBytes, action);
         });
     }
 

@@ -28,7 +28,7 @@ final class AdmissionControl {
 
     /**
      * @param contents names what the pool holds, for its error message
-     * @param usableFraction the part of {@code capacityBytes} that fits in the heap now. One charge may exceed that part, so
+     * @param usableFraction the part of {@code capacityBytes} that fits in the heap now, or a multiple. One charge may exceed that part, so
      *     that the largest request still passes alone
      */
     AdmissionControl(String contents, long capacityBytes, DoubleSupplier usableFraction) {
@@ -46,7 +46,7 @@ final class AdmissionControl {
     synchronized void acquire(String tokenName, long bytes, long reservedBytes) {
         long tokenBytes = usedBytesByToken.getOrDefault(tokenName, 0L) + bytes;
         long usableBytes = (long) (usableFraction.getAsDouble() * (capacityBytes - reservedBytes));
-        if (tokenBytes > capacityBytes - reservedBytes - usedBytes - bytes
+        if (tokenBytes > Math.max(usableBytes, capacityBytes - reservedBytes) - usedBytes - bytes
                 || tokenBytes - bytes > usableBytes - usedBytes) {
             refusedCount++;
             throw ApiErrors.createException(

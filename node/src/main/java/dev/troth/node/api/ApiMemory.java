@@ -8,7 +8,7 @@ import java.util.List;
  * others. Thread-safe.
  */
 public final class ApiMemory {
-    /** The part of the request pool that reads leave free, so that waiting polls cannot crowd out pledges. */
+    /** The part of the request pool that reads leave free, so that they cannot crowd out pledges. */
     static final long COMMAND_RESERVE_BYTES = 32 << 20;
 
     /** The part of the connection pool that connections without a valid token leave free. */
@@ -16,27 +16,37 @@ public final class ApiMemory {
 
     private static final long LARGE_RESPONSE_CAPACITY_BYTES = 128 << 20;
 
-    /** The sum of the five pools. */
+    /** The sum of the pools other than that of long polls. */
     private static final double TOTAL_CAPACITY_BYTES = 480 << 20;
 
+    /** Of each of the two pools that idle clients use. */
+    private static final long CLIENT_CAPACITY_BYTES = 96 << 20;
+
+    private static final double MAX_CLIENT_GROWTH = 4;
+
     private volatile double usableFraction = 1;
+    private volatile double clientFraction = 1;
 
     private final AdmissionControl bodies = createPool("partial request bodies", 64 << 20);
     private final AdmissionControl requests = createPool("requests in flight", 128 << 20);
     private final AdmissionControl smallResponses = createPool("unread small responses", 64 << 20);
     private final AdmissionControl largeResponses = createPool("unread responses", LARGE_RESPONSE_CAPACITY_BYTES);
-    private final List<AdmissionControl> pools = List.of(bodies, requests, smallResponses, largeResponses);
+    private final AdmissionControl polls =
+            new AdmissionControl("long polls", CLIENT_CAPACITY_BYTES, () -> clientFraction);
+    private final List<AdmissionControl> pools = List.of(bodies, requests, polls, smallResponses, largeResponses);
 
     /** Shared among connections, and not among tokens. */
-    private final AdmissionControl connections = createPool("open streams", 96 << 20);
+    private final AdmissionControl connections =
+            new AdmissionControl("open streams", CLIENT_CAPACITY_BYTES, () -> clientFraction);
 
     private AdmissionControl createPool(String contents, long capacityBytes) {
         return new AdmissionControl(contents, capacityBytes, () -> usableFraction);
     }
 
-    /** Shrinks all pools in proportion, if their sum exceeds {@code bytes}. */
+    /** Shrinks all pools in proportion, if their sum exceeds {@code bytes}. Otherwise those of polls and connections grow. */
     void setMaxTotalBytes(long bytes) {
         usableFraction = Math.min(1, bytes / TOTAL_CAPACITY_BYTES);
+        clientFraction = Math.min(MAX_CLIENT_GROWTH, bytes / TOTAL_CAPACITY_BYTES);
     }
 
     /** Throws {@link ApiException} with OVERLOADED if the connection would exceed its share. */
@@ -66,6 +76,14 @@ public final class ApiMemory {
     long getRefusedCount() {
         return connections.getRefusedCount()
                 + pools.stream().mapToLong(AdmissionControl::getRefusedCount).sum();
+    }
+
+    AdmissionControl getBodyPool() {
+        return bodies;
+    }
+
+    AdmissionControl getPollPool() {
+        return polls;
     }
 
     AdmissionControl getRequestPool() {

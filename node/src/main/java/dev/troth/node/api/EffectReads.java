@@ -244,7 +244,7 @@ final class EffectReads {
         return admission.run(
                 poll.caller().getTokenName(),
                 WAIT_KEY_COST * keys.size(),
-                ApiMemory.COMMAND_RESERVE_BYTES,
+                0,
                 () -> isLargeScope
                         ? waiters.waitUntil(keys, timeout, poll.callEnded(), hasChange)
                         : waiters.waitForSignal(keys, timeout, poll.callEnded(), hasChange));

@@ -9,6 +9,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,10 @@ final class PledgeCall {
 
     /** A call with its command. Only the call lives on while the home answers, which keeps the young generation small. */
     record Submission(PledgeCall call, Command command) {
+        String getHomeId() {
+            return Identifiers.getOrganizationId(getRoundId());
+        }
+
         String getRoundId() {
             return call.withdrawal
                     ? command.getWithdrawPledge().getRoundId()
@@ -56,6 +61,8 @@ final class PledgeCall {
     final long costBytes;
     private final boolean withdrawal;
 
+    /** Set when the call starts. */
+    PledgeScheduler.@Nullable Batch batch;
     /** The next call that waits for the same pledge. */
     @Nullable
     PledgeCall nextWaiting;

@@ -56,6 +56,7 @@ final class PledgeDispatcher {
     private final ReceiptReader receipts;
     private final WaitRegistry roundWaiters;
     private final HeapBudget heap;
+    private final PledgeScheduler scheduler;
 
     /**
      * Work for the executor, in order. A command's result is added before its block, which can hold the answer, reaches
@@ -90,6 +91,7 @@ final class PledgeDispatcher {
         this.receipts = receipts;
         this.roundWaiters = roundWaiters;
         this.heap = heap;
+        scheduler = new PledgeScheduler(environment::getMonotonicNanos, executor, this::submit, this::refuseExpired);
     }
 
     /**
@@ -162,7 +164,7 @@ final class PledgeDispatcher {
                     submission.command().getSubmitPledge().getName())) {
                 unaddressable.add(submission);
             } else if (submission.command().hasSubmitPledge()
-                    && unreachableByHome.computeIfAbsent(getHomeId(submission), this::isUnreachable)) {
+                    && unreachableByHome.computeIfAbsent(submission.getHomeId(), this::isUnreachable)) {
                 unreachable.add(submission);
             } else if (submission.command().hasSubmitPledge() && heap.isExhausted()) {
                 overBudget.add(submission);
@@ -173,7 +175,7 @@ final class PledgeDispatcher {
         if (!invalid.isEmpty()) {
             enqueueCompletion(() -> invalid.forEach(this::fail));
         }
-        submit(admitted);
+        scheduler.schedulePledges(admitted);
         submitOnlyRetries(unreachable, PledgeDispatcher::createUnreachableError);
         submitOnlyRetries(
                 unaddressable,
@@ -181,6 +183,14 @@ final class PledgeDispatcher {
                                 submission.command().getSubmitPledge().getName())
                         .getError());
         submitOnlyRetries(overBudget, _ -> heap.createRefusal());
+    }
+
+    private void refuseExpired(List<Submission> submissions) {
+        ApiError error = ApiErrors.create(
+                ErrorCode.ERROR_CODE_OVERLOADED,
+                "the caller's pledges arrive faster than the round's home answers them; this request held nothing");
+        submissions.forEach(submission -> fail(submission.call(), error));
+        flush();
     }
 
     /** An organization outside the federation is not unreachable: its rounds are unknown. */
@@ -214,7 +224,7 @@ final class PledgeDispatcher {
     private static ApiError createUnreachableError(Submission submission) {
         return ApiErrors.create(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
-                "the round's home, " + getHomeId(submission) + ", is unreachable; this request held nothing");
+                "the round's home, " + submission.getHomeId() + ", is unreachable; this request held nothing");
     }
 
     private void submit(List<Submission> submissions) {
@@ -243,7 +253,7 @@ final class PledgeDispatcher {
             if (submission.command().hasWithdrawPledge()) {
                 resultsAwaitingBlock.add(results);
                 submission.call().batchResults = results;
-                submission.call().localHome = getHomeId(submission).equals(replica.getOrganizationId());
+                submission.call().localHome = submission.getHomeId().equals(replica.getOrganizationId());
             }
             switch (results.get(index)) {
                 case CommandResult.OfPledge(PledgeView pledge) -> advance(submission.call(), pledge, null);
@@ -293,7 +303,8 @@ final class PledgeDispatcher {
         if (location == null) {
             finish(call).addResult(call, pledge, null);
         } else if (block != null && location.getHeight() == block.height()) {
-            finish(call).addResult(call, pledge, block.proofs().getReceipt(location));
+            finish(call, /* isAnswered= */ true)
+                    .addResult(call, pledge, block.proofs().getReceipt(location));
         } else {
             archivedAnswers.add(new ArchivedAnswer(call, pledge, location));
         }
@@ -376,8 +387,13 @@ final class PledgeDispatcher {
         finish(call).addError(call, error);
     }
 
-    /** Counts {@code call} as finished, and returns the sink that takes its result. */
     private PledgeSink finish(PledgeCall call) {
+        return finish(call, /* isAnswered= */ false);
+    }
+
+    /** Counts {@code call} as finished, and returns the sink that takes its result. */
+    private PledgeSink finish(PledgeCall call, boolean isAnswered) {
+        scheduler.finishCall(call, isAnswered);
         Group group = call.group;
         group.finishedCount++;
         if (group.finishedCount == group.calls.size()) {
@@ -393,9 +409,6 @@ final class PledgeDispatcher {
         }
         unflushedSinks.forEach(PledgeSink::flush);
         unflushedSinks.clear();
-    }
-
-    private static String getHomeId(Submission submission) {
-        return Identifiers.getOrganizationId(submission.getRoundId());
+        scheduler.flushFinishedCalls();
     }
 }

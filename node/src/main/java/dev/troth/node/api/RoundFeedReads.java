@@ -4,28 +4,36 @@ import dev.troth.node.api.feed.RoundCursor;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.RoundUpdateKind;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the round feed: the listing with which a new reader starts, cursors, and long polling. */
 final class RoundFeedReads {
     /** A page may exceed its size by this many rounds. */
     private static final int MAX_LISTED_ROUNDS_PER_READ = 100;
 
+    /** Belongs to the API executor. */
+    private static final class WaitState {
+        WaitRegistry.@Nullable Waiter waiter;
+        boolean isCancelled;
+    }
+
     private record Poll(
+            String tokenName,
             RoundFilter filter,
             int limit,
             long deadlineNanos,
-            CompletionStage<?> callEnded,
+            WaitState waiting,
             CompletableFuture<ListRoundUpdatesResponse> result) {}
 
     private final Environment environment;
@@ -33,7 +41,13 @@ final class RoundFeedReads {
     private final RoundFeed feed;
     private final ArchivedRoundUpdates archive;
     private final Executor executor;
+    private final SerialExecutor apiExecutor;
+
+    // These belong to the API executor.
     private final WaitRegistry waiters;
+    private final PollPacer pacer;
+    /** Every update before this position has signalled the polls of its topics. */
+    private long signalledPosition;
 
     /** {@code executor} builds the pages, and may block on the disk. */
     RoundFeedReads(
@@ -42,17 +56,20 @@ final class RoundFeedReads {
             RoundFeed feed,
             ArchivedRoundUpdates archive,
             Executor executor,
-            WaitRegistry waiters) {
+            SerialExecutor apiExecutor) {
         this.environment = environment;
         this.replica = replica;
         this.feed = feed;
         this.archive = archive;
         this.executor = executor;
-        this.waiters = waiters;
+        this.apiExecutor = apiExecutor;
+        waiters = new WaitRegistry(environment, apiExecutor);
+        pacer = new PollPacer(environment::getMonotonicNanos, apiExecutor, waiters);
     }
 
     /** Takes a block's updates, on the API executor. */
-    void signalWaiters(List<RoundUpdate> updates) {
+    void signalWaiters(long height, List<RoundUpdate> updates) {
+        signalledPosition = RoundCursor.getPosition(height, 0);
         if (!waiters.isEmpty()) {
             updates.stream()
                     .map(RoundFilter.Topic::of)
@@ -63,15 +80,24 @@ final class RoundFeedReads {
     }
 
     CompletableFuture<ListRoundUpdatesResponse> listUpdates(
-            ListRoundUpdatesRequest request, CompletionStage<?> callEnded) {
+            String tokenName, ListRoundUpdatesRequest request, CompletionStage<?> callEnded) {
         var poll = new Poll(
+                tokenName,
                 RoundFilter.parse(request),
                 Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE),
                 environment.getMonotonicNanos()
                         + Parameters.getWait(request.getWaitMillis()).toNanos(),
-                callEnded,
+                new WaitState(),
                 new CompletableFuture<>());
-        continueWith(poll, replica.read(request.getStale(), _ -> true), () -> readOrWait(poll, parseCursor(request)));
+        Futures.runFinally(callEnded, () -> {
+            if (!poll.result().isDone()) {
+                apiExecutor.execute(() -> cancelPoll(poll));
+            }
+        });
+        continueWith(
+                poll,
+                replica.read(request.getStale(), _ -> true),
+                () -> readOrWait(poll, parseCursor(request), /* hasPermit= */ false));
         return poll.result();
     }
 
@@ -90,11 +116,11 @@ final class RoundFeedReads {
                 : cursor;
     }
 
-    private void readOrWait(Poll poll, RoundCursor cursor) {
-        fillPage(poll, new RoundUpdatePage(poll.filter(), poll.limit(), cursor));
+    private void readOrWait(Poll poll, RoundCursor cursor, boolean hasPermit) {
+        fillPage(poll, new RoundUpdatePage(poll.filter(), poll.limit(), cursor), hasPermit);
     }
 
-    private void fillPage(Poll poll, RoundUpdatePage page) {
+    private void fillPage(Poll poll, RoundUpdatePage page, boolean hasPermit) {
         long end = feed.getEnd();
         String listingCursor = page.getCursor().listingCursor();
         // The listing of a state that is older than the cursor could lack a round that opened before it.
@@ -104,7 +130,7 @@ final class RoundFeedReads {
                     poll,
                     replica.read(true, queries -> queries.listRounds(false, listingCursor, count))
                             .thenAcceptAsync(page::addOpenRounds, executor),
-                    () -> fillPage(poll, page));
+                    () -> fillPage(poll, page, hasPermit));
             return;
         }
         while (!page.isFull() && page.getCursor().position() < end) {
@@ -115,29 +141,84 @@ final class RoundFeedReads {
                     continueWith(
                             poll,
                             archive.readRange(position, gapEnd).thenAcceptAsync(page::addArchivedRange, executor),
-                            () -> fillPage(poll, page));
+                            () -> fillPage(poll, page, hasPermit));
                     return;
                 }
             }
         }
-        respondOrWait(poll, page);
+        respondOrWait(poll, page, hasPermit);
     }
 
-    private void respondOrWait(Poll poll, RoundUpdatePage page) {
-        long remainingNanos = poll.deadlineNanos() - environment.getMonotonicNanos();
-        if (!page.isEmpty() || page.isFull() || remainingNanos <= 0) {
-            poll.result().complete(page.toResponse(replica.getOrganizationId()));
+    private void respondOrWait(Poll poll, RoundUpdatePage page, boolean hasPermit) {
+        if (page.isFull()
+                || (hasPermit && !page.isEmpty())
+                || poll.deadlineNanos() - environment.getMonotonicNanos() <= 0) {
+            sendPage(poll, page);
+        } else if (page.isEmpty()) {
+            RoundCursor cursor = page.getCursor();
+            apiExecutor.execute(() -> waitForUpdate(poll, cursor));
+        } else {
+            apiExecutor.execute(() -> {
+                if (pacer.tryAcquirePermit()) {
+                    executor.execute(() -> sendPage(poll, page));
+                } else {
+                    waitForPermit(poll, page.getStart());
+                }
+            });
+        }
+    }
+
+    private void sendPage(Poll poll, RoundUpdatePage page) {
+        poll.result().complete(page.toResponse(replica.getOrganizationId()));
+    }
+
+    private void waitForUpdate(Poll poll, RoundCursor cursor) {
+        if (feed.hasUpdateFrom(cursor.position())) {
+            resumePoll(poll, cursor, /* hasPermit= */ false);
             return;
         }
-        RoundCursor cursor = page.getCursor();
-        continueWith(
-                poll,
-                waiters.waitForSignal(
-                        List.of(poll.filter().topic().getWaitKey()),
-                        Duration.ofNanos(remainingNanos),
-                        poll.callEnded(),
-                        () -> CompletableFuture.completedFuture(feed.hasUpdateFrom(cursor.position()))),
-                () -> readOrWait(poll, cursor));
+        registerPoll(poll, poll.filter().topic().getWaitKey(), () -> {
+            // No update of the topic precedes the block that ends the wait, so the poll need not scan the others.
+            RoundCursor next = cursor.listingCursor() == null && cursor.position() < signalledPosition
+                    ? new RoundCursor(signalledPosition, null)
+                    : cursor;
+            if (pacer.tryAcquirePermit()) {
+                resumePoll(poll, next, /* hasPermit= */ true);
+            } else {
+                waitForPermit(poll, next);
+            }
+        });
+    }
+
+    private void waitForPermit(Poll poll, RoundCursor cursor) {
+        String key = pacer.enqueuePoll(poll.filter().topic().getWaitKey(), poll.tokenName());
+        registerPoll(poll, key, () -> resumePoll(poll, cursor, /* hasPermit= */ true));
+    }
+
+    /** Runs {@code continuation} at the signal of {@code key} or at the poll's deadline, unless the call ends first. */
+    private void registerPoll(Poll poll, String key, Runnable continuation) {
+        Runnable onEnd = () -> {
+            poll.waiting().waiter = null;
+            continuation.run();
+        };
+        poll.waiting().waiter = waiters.register(List.of(key), poll.deadlineNanos(), onEnd, onEnd);
+        if (poll.waiting().isCancelled) {
+            cancelPoll(poll);
+        }
+    }
+
+    /** A poll that is reading keeps its charge until it would wait. */
+    private static void cancelPoll(Poll poll) {
+        WaitState state = poll.waiting();
+        state.isCancelled = true;
+        if (state.waiter != null) {
+            state.waiter.cancel();
+            poll.result().completeExceptionally(new ApiException(Futures.CANCELLED));
+        }
+    }
+
+    private void resumePoll(Poll poll, RoundCursor cursor, boolean hasPermit) {
+        continueWith(poll, CompletableFuture.allOf(), () -> readOrWait(poll, cursor, hasPermit));
     }
 
     /** Unlike composed futures, this retains nothing for each update that wakes a poll and misses its window. */

@@ -20,6 +20,7 @@ final class RoundUpdatePage {
     private final ListRoundUpdatesResponse.Builder response = ListRoundUpdatesResponse.newBuilder();
     private final RoundFilter filter;
     private final int limit;
+    private final RoundCursor start;
     private RoundCursor cursor;
     private long byteCount;
     private int work;
@@ -27,7 +28,12 @@ final class RoundUpdatePage {
     RoundUpdatePage(RoundFilter filter, int limit, RoundCursor cursor) {
         this.filter = filter;
         this.limit = limit;
+        this.start = cursor;
         this.cursor = cursor;
+    }
+
+    RoundCursor getStart() {
+        return start;
     }
 
     RoundCursor getCursor() {

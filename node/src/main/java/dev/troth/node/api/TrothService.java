@@ -87,6 +87,7 @@ public final class TrothService {
     private final SerialExecutor executor;
     private final ApiMemory memory = new ApiMemory();
     private final AdmissionControl admission = memory.getRequestPool();
+    private final FairExecutor parser;
     private final HeapBudget heap;
     private final AccessControl access;
     private final CommandRunner commands;
@@ -109,6 +110,7 @@ public final class TrothService {
         this.replica = replica;
         config = replica.getConfig();
         executor = environment.createExecutor("api");
+        parser = new FairExecutor(environment.createExecutor("api-parse"));
         Executor queryExecutor = environment.createExecutor("api-query");
         TokenTable tokens =
                 new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
@@ -118,7 +120,7 @@ public final class TrothService {
                 replica.getStateReader(),
                 replica.getHistory().getChainState(),
                 replica.getConfig().getInitialRules());
-        access = new AccessControl(replica, tokens, new TokenLease(environment, replica), admission);
+        access = new AccessControl(replica, tokens, new TokenLease(environment, replica), memory);
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::renewLease);
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::endUnauthenticatedCalls);
         heap = new HeapBudget(environment.getMaxHeapBytes());
@@ -136,7 +138,13 @@ public final class TrothService {
         stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts);
         roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
         effectReads = new EffectReads(
-                environment, replica, feed, grants, admission, queryExecutor, new WaitRegistry(environment, executor));
+                environment,
+                replica,
+                feed,
+                grants,
+                memory.getPollPool(),
+                queryExecutor,
+                new WaitRegistry(environment, executor));
         if (!grants.isRestored()) {
             new ArchivedGrants(
                             replica.getHistory(),
@@ -153,7 +161,7 @@ public final class TrothService {
                 roundFeed,
                 new ArchivedRoundUpdates(replica, bulkExecutor),
                 smallViewExecutor,
-                new WaitRegistry(environment, executor));
+                executor);
         archiveReads = new ArchiveReads(replica, bulkExecutor);
         outcomes = new OutcomeSubscriptions(executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
@@ -167,6 +175,17 @@ public final class TrothService {
     /** Returns the holder of a bearer token. The future is already complete if this replica knows the token. */
     public CompletableFuture<Caller> authenticate(String secret) {
         return access.authenticate(secret);
+    }
+
+    /** Runs {@code parsing} on one thread, on which tokens take turns. The body stays charged until it has ended. */
+    public CompletableFuture<Void> parseLargeBody(Caller caller, long bodyBytes, Runnable parsing) {
+        String tokenName = caller.getTokenName();
+        return memory.getBodyPool()
+                .run(
+                        tokenName,
+                        bodyBytes,
+                        0,
+                        () -> CompletableFuture.runAsync(parsing, task -> parser.executeTask(tokenName, task)));
     }
 
     public ApiMemory getMemory() {
@@ -242,7 +261,8 @@ public final class TrothService {
     }
 
     public CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
-        return access.runLongPoll(caller, callEnded -> roundReads.getRound(caller, request, callEnded));
+        return access.runLongPoll(
+                caller, request.getWaitMillis(), callEnded -> roundReads.getRound(caller, request, callEnded));
     }
 
     public CompletableFuture<ListRoundsResponse> listRounds(Caller caller, ListRoundsRequest request) {
@@ -255,7 +275,10 @@ public final class TrothService {
 
     public CompletableFuture<ListRoundUpdatesResponse> listRoundUpdates(
             Caller caller, ListRoundUpdatesRequest request) {
-        return access.runLongPoll(caller, callEnded -> roundFeedReads.listUpdates(request, callEnded));
+        return access.runLongPoll(
+                caller,
+                request.getWaitMillis(),
+                callEnded -> roundFeedReads.listUpdates(caller.getTokenName(), request, callEnded));
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
@@ -287,7 +310,8 @@ public final class TrothService {
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
-        return access.runLongPoll(caller, callEnded -> effectReads.listEffects(caller, request, callEnded));
+        return access.runLongPoll(
+                caller, request.getWaitMillis(), callEnded -> effectReads.listEffects(caller, request, callEnded));
     }
 
     public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {
@@ -420,7 +444,7 @@ public final class TrothService {
         BlockEvents events = block.output().events();
         List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
         roundReads.signalWaiters(roundEvents);
-        roundFeedReads.signalWaiters(block.output().roundUpdates());
+        roundFeedReads.signalWaiters(block.height(), block.output().roundUpdates());
         if (outcomes.hasSubscribers()) {
             outcomes.publish(roundEvents);
         }

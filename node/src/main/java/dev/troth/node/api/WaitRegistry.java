@@ -36,7 +36,7 @@ final class WaitRegistry {
             });
         }
 
-        private void cancel() {
+        void cancel() {
             timer.cancel();
             unregister();
         }
@@ -68,6 +68,10 @@ final class WaitRegistry {
 
     boolean isEmpty() {
         return waitersByKey.isEmpty();
+    }
+
+    boolean hasWaiter(String key) {
+        return waitersByKey.containsKey(key);
     }
 
     void signal(String key) {

@@ -20,12 +20,15 @@ import java.util.function.Consumer;
 
 /**
  * An index of the openings and outcomes that this organization has applied, by {@link RoundCursor position}. An update
- * is in memory until its checkpoint is stored, and in the store from then on. Blocks that release 0.1.0 checkpointed
+ * is in memory at least until its checkpoint is stored, and in the store from then on. Blocks that release 0.1.0 checkpointed
  * have no rows, and the index reports them as a gap. Thread-safe.
  */
 public final class RoundFeed implements Projection {
     /** Key: this byte, then the row's end position, big-endian. Value: {@code StoredRoundUpdates}. */
     private static final byte ROW_PREFIX = 0x65;
+
+    /** Of stored updates, so that readers that are slightly behind do not each read and parse a row. */
+    private static final int MAX_RETAINED_COUNT = 1_024;
 
     private static final int MAX_RANGE_SIZE = 128;
 
@@ -41,10 +44,10 @@ public final class RoundFeed implements Projection {
 
     private final StateReader store;
 
-    /** Those in [{@link #storedEnd}, {@link #end}). */
+    /** Those in [{@link #recentStart}, {@link #end}). */
     private final List<Entry> recentEntries = new ArrayList<>();
 
-    private long storedEnd;
+    private long recentStart;
     private long capturedEnd;
     private long end;
     private long lastEntryPosition;
@@ -52,9 +55,9 @@ public final class RoundFeed implements Projection {
     /** {@code storedHeight} is that of the checkpoint in {@code store}. */
     public RoundFeed(StateReader store, long storedHeight) {
         this.store = store;
-        storedEnd = RoundCursor.getPosition(storedHeight + 1, 0);
-        capturedEnd = storedEnd;
-        end = storedEnd;
+        recentStart = RoundCursor.getPosition(storedHeight + 1, 0);
+        capturedEnd = recentStart;
+        end = recentStart;
     }
 
     /** Returns the first position of the next block. */
@@ -71,12 +74,12 @@ public final class RoundFeed implements Projection {
     public Lookup read(long start) {
         long memoryStart;
         synchronized (this) {
-            if (start >= storedEnd) {
+            if (start >= recentStart) {
                 return copyRange(recentEntries, countEntriesBefore(start), end);
             }
-            memoryStart = storedEnd;
+            memoryStart = recentStart;
         }
-        List<EncodedRow> rows = store.scan(getKey(start + 1), getKey(memoryStart + 1), 1);
+        List<EncodedRow> rows = store.scan(getKey(start + 1), getKey(Long.MAX_VALUE), 1);
         if (rows.isEmpty()) {
             return new Gap(memoryStart);
         }
@@ -118,8 +121,11 @@ public final class RoundFeed implements Projection {
 
     @Override
     public synchronized void onStored(long height) {
-        storedEnd = RoundCursor.getPosition(height + 1, 0);
-        recentEntries.subList(0, countEntriesBefore(storedEnd)).clear();
+        int removedCount = countEntriesBefore(RoundCursor.getPosition(height + 1, 0)) - MAX_RETAINED_COUNT;
+        if (removedCount > 0) {
+            recentStart = recentEntries.get(removedCount).position();
+            recentEntries.subList(0, removedCount).clear();
+        }
     }
 
     private int countEntriesBefore(long position) {

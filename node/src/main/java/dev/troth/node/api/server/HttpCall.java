@@ -42,6 +42,9 @@ final class HttpCall {
     /** A larger response is printed on a worker thread, so that it does not delay the event loop's pledges. */
     private static final int MAX_INLINE_RESPONSE_BYTES = 32 << 10;
 
+    /** A larger body is parsed on another thread, for the same reason. */
+    private static final int MAX_INLINE_BODY_BYTES = 8 << 10;
+
     private final TrothService service;
     private final RoutingContext routing;
     private final HttpServerRequest request;
@@ -57,26 +60,29 @@ final class HttpCall {
     }
 
     void serve(Endpoint<?> endpoint, PrometheusMetrics metrics) {
-        Route route = endpoint.route();
         authenticate(
                 endpoint.getAuthenticator(service),
-                caller -> readBody(
-                        caller,
-                        body -> Requests.continueOn(
-                                context,
-                                endpoint.call(
-                                        service,
-                                        metrics,
-                                        caller,
-                                        responses,
-                                        () -> parseRequest(
-                                                        route,
-                                                        endpoint.requestPrototype()
-                                                                .newBuilderForType(),
-                                                        body)
-                                                .build()),
-                                response -> sendMessage(route, response),
-                                this::sendError)));
+                caller -> readBody(caller, body -> parseAndCall(endpoint, metrics, caller, body)));
+    }
+
+    private void parseAndCall(Endpoint<?> endpoint, PrometheusMetrics metrics, Caller caller, Buffer body) {
+        Route route = endpoint.route();
+        Message.Builder builder = endpoint.requestPrototype().newBuilderForType();
+        Consumer<Runnable> callAfter = parsing -> Requests.continueOn(
+                context,
+                endpoint.call(service, metrics, caller, responses, () -> {
+                    parsing.run();
+                    return parseParameters(route, builder).build();
+                }),
+                response -> sendMessage(route, response),
+                this::sendError);
+        if (body.length() <= MAX_INLINE_BODY_BYTES) {
+            callAfter.accept(() -> parseBody(route, builder, body));
+            return;
+        }
+        CompletableFuture<?> parsed =
+                service.parseLargeBody(caller, body.length(), () -> parseBody(route, builder, body));
+        Futures.runFinally(parsed, () -> context.runOnContext(_ -> callAfter.accept(parsed::join)));
     }
 
     void serveBundle() {
@@ -228,6 +234,11 @@ final class HttpCall {
     }
 
     private <B extends Message.Builder> B parseRequest(Route route, B builder, Buffer body) {
+        parseBody(route, builder, body);
+        return parseParameters(route, builder);
+    }
+
+    private void parseBody(Route route, Message.Builder builder, Buffer body) {
         if (body.length() > 0) {
             if (!route.hasBody()) {
                 throw InputErrors.create("a " + request.method() + " request has no body; use query parameters");
@@ -236,6 +247,9 @@ final class HttpCall {
             requireFewValues(json);
             Json.parse(json, builder, Limits.MAX_CONDITION_NODES);
         }
+    }
+
+    private <B extends Message.Builder> B parseParameters(Route route, B builder) {
         MultiMap query = decodeQuery();
         if (route.hasBody() && !query.isEmpty()) {
             throw InputErrors.create("a " + request.method() + " request has no query parameters; use the JSON body");

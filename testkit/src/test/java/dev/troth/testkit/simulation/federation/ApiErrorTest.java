@@ -15,6 +15,7 @@ import dev.troth.proto.Role;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -91,15 +92,23 @@ class ApiErrorTest extends AgentScenario {
     }
 
     @Test
-    void waitingPollsOfManyTokensLeaveCapacityForPledges() {
+    void waitingPollsOfManyTokensLeaveCapacityForPledgesAndReads() {
         openRound(Duration.ofHours(1));
-        var polls = IntStream.range(0, 17_000)
-                .mapToObj(index -> send(
-                        getReplica(0),
-                        readFeed(createCaller("agent-" + index, Role.ROLE_AGENT), "", 0, Duration.ofSeconds(60))))
-                .toList();
+        List<CompletableFuture<?>> polls = new ArrayList<>();
+        for (int index = 1; index <= 64_000; index++) {
+            polls.add(send(
+                    getReplica(0),
+                    readFeed(createCaller("agent-" + index, Role.ROLE_AGENT), "", 0, Duration.ofSeconds(60))));
+            if (index % 1_000 == 0) {
+                simulation.runFor(Duration.ofMillis(600));
+            }
+        }
         simulation.runFor(Duration.ofSeconds(3));
         assertThat(polls).anyMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(polls.stream().filter(poll -> !poll.isDone()).count()).isGreaterThan(50_000);
+        assertThat(await(send(getReplica(0), readFeed(ADMIN, "", 0, Duration.ZERO)))
+                        .getNextCursor())
+                .isNotEmpty();
 
         var pledges = IntStream.range(0, 100)
                 .mapToObj(index -> send(getReplica(0), submit("p" + index)))

@@ -99,6 +99,28 @@ class RoundFeedScenarioTest extends AgentScenario {
     }
 
     @Test
+    void manyReadersGetUpdatesInBatchesAndDoNotDelayAnotherTopic() {
+        var polls = IntStream.range(0, 4_000)
+                .mapToObj(_ -> startRead(getReplica(0), createRequest("now").setWaitMillis(60_000)))
+                .toList();
+        var request =
+                createRequest("now").setProduct("reserve").setWaitMillis(60_000).build();
+        var filtered = send(getReplica(0), service -> service.listRoundUpdates(ADMIN, request));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        open(participant, "first", "shed", 1, Duration.ofSeconds(100));
+        open(participant, "second", "reserve", 1, Duration.ofSeconds(100));
+
+        assertThat(describe(await(filtered).getUpdatesList())).containsExactly("second OPEN");
+        assertThat(polls.stream().filter(CompletableFuture::isDone).count()).isLessThan(1_000);
+        assertThat(polls).allMatch(poll -> await(poll).getUpdates(0).getId().endsWith("first"));
+        assertThat(polls.stream()
+                        .filter(poll -> poll.join().getUpdatesCount() == 2)
+                        .count())
+                .isGreaterThan(3_000);
+    }
+
+    @Test
     void refusesACursorOrAFilterThatCouldHideUpdates() {
         for (var request : List.of(
                 createRequest("org-1:rounds:1:0"),

@@ -1,0 +1,28 @@
+# Long polls of many agents
+
+## Problem
+
+Polls shared the pool of all reads, so 6,000 idle agents made a replica refuse its admin. And each update of the round feed cost a response and a request for every reader:
+10,000 readers of 28 updates a second ask for 280,000 responses a second. A poll that a filter had kept asleep also scanned every update that it had skipped.
+
+## Design
+
+- A call with `wait` is charged to its own pool. That pool and the one of connections grow with the free heap, up to fourfold.
+- A replica answers 2,000 polls of the round feed a second. A poll that waits for its turn collects more updates, so the cost is flat and the delay grows with the readers.
+  Topics take turns, so a filtered reader does not wait for the unfiltered ones. A full page, and a poll at the end of its `wait`, are not paced.
+- A woken poll resumes at the block that woke it. The last 1,024 updates stay in memory after their checkpoint.
+
+## Results
+
+10,000 agents with two polls each, and 3 replicas with 2 GiB, shared 6 cores. There is one run each, with all three changes together.
+
+| Case | Measure | Before | After |
+| --- | --- | --- | --- |
+| All at one replica | The admin's failed requests | 40 of 80 | 0 |
+| | Agents without their effect after 10 s | 2,626 | 0 |
+| 14 rounds a second, unfiltered | Probe rounds lost | 73 of 128 | 0 of 136 |
+| | Responses of the round feed | 523,412 | 199,251 |
+| The agents' own round closes, filtered | Probe rounds lost within 5 s | 34 of 64 | 15 of 65 |
+| | Last outcome, s | 4.4 | 2.5 |
+
+The cost: with all 10,000 readers at one replica, the last gets an update after 5 s. The rate is fixed, and not derived from the cores.

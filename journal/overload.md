@@ -1,0 +1,40 @@
+# Overload waits at the sender
+
+## Problem
+
+The API limited memory only. Above capacity, pledges queued in the SDK, sockets, logs and streams, all first in, first out. Nearly all were then late, each was still executed,
+and another token's pledge waited behind them. At three times the capacity, 15 to 28% of the capacity was acknowledged.
+
+## Design
+
+- `CongestionWindow` limits the pledges that await each home. It grows while their latency is within 150 ms of the lowest, and shrinks in proportion above that.
+  Only pledges that were sent after the first slow answer shrink it, so a failover does not.
+- The SDK's stream has one, so its excess is never sent. If refusing a request costs a fraction r of serving it, triple load leaves (1 - 3r) / (1 - r) of the capacity, and 90% would need r below 0.05.
+- Each replica has one too, for other clients and for many of them. Tokens take turns in its queue, and a token below an equal share skips it. It refuses only after 7 s, because a refusal brings a retry.
+  With 2 s, `NarrowLeaderLinkTest` lost a burst of 4,000 pledges that a slow home could take. With an initial window of 2,048, one of its six cases still did.
+- After 500 ms, both queues send the newest pledge first. Neither knows deadlines, and in order every pledge would be late.
+
+## Results
+
+Two organizations of 3 replicas shared 4 cores, and the load generator had 2. A probe with its own token opened a round 1 s ahead, four times a second. The five variants ran once, side by side,
+on a host whose other tenants took a tenth of the CPU time, so that 8,000 pledges/s already exceeded the capacity. Each window started at 4,096.
+
+| Target delay, least window | Acknowledged/s of 8,000 | Of 24,000 | Probe rounds lost |
+| --- | --- | --- | --- |
+| No window, in order | 1,497 | 3,545 | 74 of 136 |
+| 600 ms, 512 | 4,508 | 6,055 | 42 of 120 |
+| 300 ms, 1,024 | 3,985 | 8,068 | 49 of 120 |
+| 300 ms, 256 | 4,173 | 6,389 | 33 of 122 |
+| **150 ms, 128** | 3,860 | 6,355 | 19 of 126 |
+
+The cost: just below capacity, a long queue absorbs a slow second, and newest first does not. In one earlier pair of runs at 8,000/s, 7,242/s were acknowledged without a window and 4,300 with it.
+
+## Not built
+
+- Joining a retry to its original. Clients retry at another replica, and calls for one name already share the home's answer. A joined call could miss a withdrawal that was acknowledged before it began.
+- Dropping pledges whose deadline has passed. A retry of an accepted pledge must still get its receipt, and a refusal must be logged. They go last instead.
+
+## Large JSON bodies
+
+A body above 8 KiB was parsed on its event loop, where 64 of them delayed every other connection. One thread now parses them, and tokens take turns.
+Beside 64 senders of conditions with 1,000 leaves, a probe lost 2 of 66 rounds before and 0 of 68 after, in one run each. Its slowest acknowledgement rose from 573 to 815 ms, so that does not show a gain.
