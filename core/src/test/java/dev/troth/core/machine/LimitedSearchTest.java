@@ -11,33 +11,50 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.proto.Condition;
 import dev.troth.proto.RoundEvent;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class LimitedSearchTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final String RIVAL = "north:rival";
+    private static final long UNIT_KW = 10_000_000;
 
     /**
-     * Beside the rival, east has 100 kW and west 31. After keeping east's 69 kW, the search spends its limit on subsets of
-     * west's even amounts. Without west it finds east's 100 kW at once.
+     * Beside the rival, east has 100 units, and west 1 kW under 31. The search spends its limit on subsets of west's
+     * multiples of 4 kW, which cannot fill that. Without west it finds east's 100 units at once.
      */
     @Test
     void staysParkedIfTheSearchSucceedsOnlyWithoutAnOverdueOwner() {
         federation.disableJitter();
-        putResources(169, "east:plant");
-        putResources(60, "west:plant", "home:plant");
+        putResources(169 * UNIT_KW, "east:plant");
+        putResources(100 * UNIT_KW, "west:plant", "home:plant");
         openRound(
-                RIVAL, createRoundTerms(98).setDeadlineMillis(DEADLINE - 1_000).setDecideByMillis(DEADLINE + 8_000));
-        openRound(ROUND, createRoundTerms(100).setGraceMillis(2_480));
-        submitAccepted(RIVAL, "rival", createShared("east:plant", 69));
-        submitAccepted(RIVAL, "rival", createShared("west:plant", 29));
-        submitAccepted(ROUND, "small", createShared("east:plant", 69));
-        submitAccepted(ROUND, "large", createShared("east:plant", 100).setPricePerMwh(1));
+                RIVAL,
+                createRoundTerms(138 * UNIT_KW)
+                        .setDeadlineMillis(DEADLINE - 1_000)
+                        .setDecideByMillis(DEADLINE + 8_000));
+        openRound(ROUND, createRoundTerms(100 * UNIT_KW).setGraceMillis(2_480));
+        submitAccepted(RIVAL, "rival", createShared("east:plant", 69 * UNIT_KW));
+        submitAccepted(RIVAL, "rival", createShared("west:plant", 69 * UNIT_KW + 1));
+        submitAccepted(ROUND, "small", createShared("east:plant", 69 * UNIT_KW));
+        submitAccepted(ROUND, "large", createShared("east:plant", 100 * UNIT_KW).setPricePerMwh(1));
         submitAccepted(ROUND, "declined", createFirm("home:plant", 2).setCondition(requirePledge("east:large")));
-        for (int index = 0; index < 30; index++) {
-            submitAccepted(ROUND, "even" + index, createShared("west:plant", 2).setPricePerMwh(2));
+        Condition fillsWest = Condition.newBuilder()
+                .setRequiresResource("west:plant")
+                .setMinKw(31 * UNIT_KW - 1)
+                .build();
+        submitAccepted(ROUND, "odd", createShared("west:plant", 1).setCondition(fillsWest));
+        submitAccepted(ROUND, "dependent", createFirm("home:plant", 1).setCondition(requirePledge("west:odd")));
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < 59; index++) {
+            submitAccepted(
+                    ROUND,
+                    "even" + index,
+                    createShared("west:plant", 4 * random.nextLong(1, 5_000_000))
+                            .setPricePerMwh(2));
         }
         federation.runUntil(DEADLINE - 950);
         federation.pause("north", DEADLINE + 10_000);
