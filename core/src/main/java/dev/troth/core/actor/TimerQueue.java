@@ -39,6 +39,16 @@ public final class TimerQueue<T extends Actor> {
         return actors.isEmpty() ? NEVER : actors.firstKey().dueMillis();
     }
 
+    /** Returns the first {@code maxCount} distinct due times after {@code timeMillis}. */
+    public List<Long> listDueTimesAfter(long timeMillis, int maxCount) {
+        List<Long> dueTimes = new ArrayList<>();
+        Key key = actors.ceilingKey(new Key(timeMillis + 1, ""));
+        for (; key != null && dueTimes.size() < maxCount; key = actors.ceilingKey(new Key(key.dueMillis() + 1, ""))) {
+            dueTimes.add(key.dueMillis());
+        }
+        return dueTimes;
+    }
+
     /** Removes and returns the first actor whose timer is due at {@code nowMillis}, if there is one. */
     public @Nullable T pollDue(long nowMillis) {
         if (actors.isEmpty() || getNextDueMillis() > nowMillis) {

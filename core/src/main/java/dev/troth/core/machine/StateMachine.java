@@ -111,6 +111,7 @@ public final class StateMachine {
                 pledges.warnings(),
                 actors.participations.endBlock(),
                 getNextTimerMillis(),
+                actors.rounds.getScheduler().listNextTimersMillis(),
                 nextKeySet,
                 actors.getChargedBytes(),
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());

@@ -89,6 +89,11 @@ public final class RoundScheduler {
         declinedRounds.clear();
     }
 
+    /** With these, a leader proposes a deadline's block while the blocks of earlier timers are still in flight. */
+    public List<Long> listNextTimersMillis() {
+        return timers.listDueTimesAfter(log.getTimeMillis(), /* maxCount= */ 8);
+    }
+
     public long getNextTimerMillis() {
         updateTimerRules();
         return timers.getNextDueMillis();

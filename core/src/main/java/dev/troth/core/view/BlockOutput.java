@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
+ * @param roundTimersMillis the first few distinct due times of rounds after {@code timeMillis}, in ascending order
  * @param nextKeySet set if this block ends a key epoch
  * @param chargedBytes the estimated peak memory of the rounds, resources and pledges after this block
  * @param changedState the changes since the previous checkpoint; empty unless this block is a checkpoint
@@ -38,6 +39,7 @@ public record BlockOutput(
         List<EffectWarning> warnings,
         List<RoundUpdate> roundUpdates,
         long nextTimerMillis,
+        List<Long> roundTimersMillis,
         @Nullable KeySet nextKeySet,
         long chargedBytes,
         List<RowSource> changedState) {}

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the samples of one request count together. An older sample may show an error that has since been corrected, so
  * clocks that were wrong at different times could otherwise form a majority.
  *
- * <p>The boot clock can jump or stop too, so a majority confirms the time of each block in a request of its own.
+ * <p>The boot clock can jump or stop too, so a majority confirms the time of a block with new requests in a sample of its own.
  */
 public final class GroupClock {
     /** Clocks that differ by no more than this agree. */

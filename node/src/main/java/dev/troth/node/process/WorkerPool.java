@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The threads of a replica's executors. Waking a thread costs more than most stages of a small block, so when a short
  * task activates an executor whose tasks are short too, that executor is <em>deferred</em>: it runs on the same thread
  * once the task has ended. A small block thus passes all stages on one thread. As blocks grow, so do the tasks, and each
- * stage returns to a thread of its own.
+ * stage returns to a thread of its own. Short tasks that must wake a thread get the one that ran last, whose core still
+ * has their code in its caches.
  *
  * <p>The pool has a worker for each executor, and no executor is bound to one, so a blocked task never blocks another
  * executor. A task that runs much longer than predicted delays the deferred executors until the pool next wakes a
@@ -41,6 +42,9 @@ final class WorkerPool implements AutoCloseable {
     /** Each executor's preferred worker, which keeps a busy stage on one warm thread that has the stage's name. */
     private final Map<PooledExecutor, Worker> workers = new LinkedHashMap<>();
 
+    /** The worker that ran last comes first. */
+    private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+
     private final Deque<Deferral> deferrals = new ArrayDeque<>();
     private long deferredWorkNanos;
 
@@ -60,6 +64,7 @@ final class WorkerPool implements AutoCloseable {
         PooledExecutor executor = new PooledExecutor(this);
         Worker worker = new Worker("troth-" + name);
         workers.put(executor, worker);
+        idleWorkers.addLast(worker);
         worker.start();
         return executor;
     }
@@ -158,11 +163,8 @@ final class WorkerPool implements AutoCloseable {
     /** There are as many workers as executors, and {@code executor} has none, so one is idle. */
     private synchronized Worker assignWorker(PooledExecutor executor) {
         Worker worker = workers.get(executor);
-        if (worker == null || worker.executor != null) {
-            worker = workers.values().stream()
-                    .filter(candidate -> candidate.executor == null)
-                    .findFirst()
-                    .orElseThrow();
+        if (executor.hasShortTasks() || worker == null || !idleWorkers.remove(worker)) {
+            worker = idleWorkers.removeFirst();
         }
         worker.executor = executor;
         return worker;
@@ -176,6 +178,9 @@ final class WorkerPool implements AutoCloseable {
         boolean active = executor.finishTask(elapsedNanos);
         if (!active) {
             worker.executor = pollDeferred(0);
+            if (worker.executor == null) {
+                idleWorkers.addFirst(worker);
+            }
         } else if (!executor.hasShortTasks()) {
             dispatchDeferred(0);
         } else if (!deferrals.isEmpty()) {

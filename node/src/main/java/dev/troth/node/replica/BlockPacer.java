@@ -37,13 +37,21 @@ final class BlockPacer {
     /** One pause delays all uncertified blocks, and must not move the median. */
     private static final int LATENCY_SAMPLE_COUNT = 2 * MAX_UNCERTIFIED_COUNT + 1;
 
+    /**
+     * Immediate inputs wait only once this many of their blocks have exceeded the rate that the load allows. At full load a
+     * deadline is due every millisecond, and a block for each would saturate the replicas.
+     */
+    private static final int MAX_IMMEDIATE_BURST_COUNT = 16;
+
     private final long minIntervalNanos;
     private final LoadMeter meter;
     private final Deque<Long> proposalTimesNanos = new ArrayDeque<>();
     private final long[] latenciesNanos = new long[LATENCY_SAMPLE_COUNT];
     private int nextLatencyIndex;
     private long lastProposalNanos;
-    /** The interval that applies to every priority. */
+    /** When the blocks with immediate inputs would have ended, at one for each {@link #loadIntervalNanos}. */
+    private long immediateDebtEndNanos;
+
     private long loadIntervalNanos;
     /** The median latency when the last block was proposed. */
     private long latencyNanos;
@@ -54,6 +62,7 @@ final class BlockPacer {
 
     BlockPacer(Duration minInterval, long nowNanos) {
         this.minIntervalNanos = minInterval.toNanos();
+        this.immediateDebtEndNanos = nowNanos;
         this.meter = new LoadMeter(FULL_LOAD_BYTES_PER_SECOND, nowNanos);
     }
 
@@ -66,7 +75,20 @@ final class BlockPacer {
     }
 
     long getDelayNanos(long nowNanos, InputPriority priority) {
-        return pacing ? Math.max(0, lastProposalNanos + computeIntervalNanos(priority) - nowNanos) : 0;
+        if (!pacing) {
+            return 0;
+        }
+        long delayNanos = lastProposalNanos + computeIntervalNanos(priority) - nowNanos;
+        if (priority == InputPriority.IMMEDIATE) {
+            long burstDelayNanos = immediateDebtEndNanos - MAX_IMMEDIATE_BURST_COUNT * loadIntervalNanos - nowNanos;
+            delayNanos = Math.clamp(burstDelayNanos, lastProposalNanos + minIntervalNanos - nowNanos, delayNanos);
+        }
+        return Math.max(0, delayNanos);
+    }
+
+    /** Call it before {@link #onProposed} for a block with an {@link InputPriority#IMMEDIATE} input. */
+    void recordImmediateBlock(long nowNanos) {
+        immediateDebtEndNanos = nowNanos + Math.max(0, immediateDebtEndNanos - nowNanos) + loadIntervalNanos;
     }
 
     /**

@@ -85,8 +85,18 @@ final class BlockProposer {
             long leaderTerm,
             long blockTimeMillis,
             long nextTimerMillis,
+            List<Long> roundTimersMillis,
             boolean hasTimerBacklog,
-            long timeNanos) {}
+            long timeNanos) {
+        long findRoundTimerAfter(long timeMillis) {
+            for (long dueMillis : roundTimersMillis) {
+                if (dueMillis > timeMillis) {
+                    return dueMillis;
+                }
+            }
+            return Long.MAX_VALUE;
+        }
+    }
 
     /** The state of one term as leader. */
     private static final class Leadership {
@@ -147,6 +157,7 @@ final class BlockProposer {
                 /* leaderTerm= */ 0,
                 /* blockTimeMillis= */ 0,
                 loadedState.getLoadedNextTimerMillis(),
+                /* roundTimersMillis= */ List.of(),
                 /* hasTimerBacklog= */ false,
                 environment.getMonotonicNanos());
         clock.setConfirmationListener(this::wakeIfLeading);
@@ -202,6 +213,7 @@ final class BlockProposer {
                 block.getBlock().getLeaderTerm(),
                 block.getHeader().getTimeMillis(),
                 nextTimerMillis,
+                block.getOutput().roundTimersMillis(),
                 hasTimerBacklog,
                 environment.getMonotonicNanos());
         if (nextTimerMillis != previousTimerMillis || hasTimerBacklog) {
@@ -278,12 +290,14 @@ final class BlockProposer {
         long minTimeMillis = state == null ? 0 : state.getTimeMillis();
         long timeMillis = Math.max(clockMillis.getAsLong(), minTimeMillis);
         if (isHeartbeatDue(current, timeMillis, nowNanos)) {
-            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
+            current.timeGate.submitBlock(
+                    draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis, timeMillis);
             current.proposedTimeMillis = timeMillis;
         }
         if (current.pacer.isPipelineFull()) {
             if (isStallBlockDue(current, nowNanos)) {
-                current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis);
+                current.timeGate.submitBlock(
+                        draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis, timeMillis);
             }
             scheduleWakeUp(nowNanos, StallPacer.INTERVAL.toNanos());
             return;
@@ -296,7 +310,12 @@ final class BlockProposer {
         }
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         if (delayNanos == 0) {
-            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
+            if (getTimerDelayNanos(current, timeMillis) == 0
+                    || inputs.findPriority(() -> hasInputs(current)) == InputPriority.IMMEDIATE) {
+                current.pacer.recordImmediateBlock(nowNanos);
+            }
+            current.timeGate.submitBlock(
+                    draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis, timeMillis);
             current.proposedTimeMillis = timeMillis;
             delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         }
@@ -356,7 +375,8 @@ final class BlockProposer {
         Sealed last = sealed;
         boolean timerInFlight =
                 last.height() < current.proposedHeight && current.proposedTimeMillis >= last.nextTimerMillis();
-        long remainingMillis = timerInFlight ? Long.MAX_VALUE : last.nextTimerMillis() - timeMillis;
+        long dueMillis = timerInFlight ? last.findRoundTimerAfter(current.proposedTimeMillis) : last.nextTimerMillis();
+        long remainingMillis = dueMillis - timeMillis;
         if (remainingMillis <= 0) {
             return 0;
         }

@@ -6,6 +6,7 @@ import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.store.StateStore;
 import dev.troth.core.view.CommandResult;
@@ -125,6 +126,8 @@ public final class Replica implements ReplicaService {
     private final DiskDeclarations declarations;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
+    /** Confined to the publish executor. */
+    private boolean isLogMirrored;
 
     /** Loads the last checkpoint. Nothing runs until {@link #start}. */
     public Replica(Environment environment, ReplicaConfig config) {
@@ -461,6 +464,10 @@ public final class Replica implements ReplicaService {
                 || getFederation(previousState).getOrganizationsCount()
                         != getFederation(state).getOrganizationsCount()) {
             trustOrganizations(getFederation(state));
+        }
+        if (!isLogMirrored && state.getRules().includes(Rules.VERSION_4)) {
+            isLogMirrored = true;
+            log.enableMirroring();
         }
         rebuilder.setLiveChargedBytes(block.output().chargedBytes());
         router.onCertified(block);

@@ -119,6 +119,10 @@ final class GroupMember {
                         local.archiveReader());
     }
 
+    void enableMirroring() {
+        local.store().enableMirroring();
+    }
+
     DeclarationRules getDeclarationRules() {
         return declarationRules;
     }

@@ -126,6 +126,10 @@ final class LogStore implements RaftStore {
                 contents.entries().size());
     }
 
+    void enableMirroring() {
+        log.enableMirroring();
+    }
+
     LogLoss getLoss() {
         return loss;
     }
@@ -186,7 +190,8 @@ final class LogStore implements RaftStore {
      */
     void sealFullSegment() {
         long excessBytes = log.getSegmentLength() - options.segmentBytes();
-        if (excessBytes >= (syncCount - sealSyncCount >= MIN_SYNCS_PER_SEGMENT ? 0 : MAX_EXCESS_SEGMENT_BYTES)) {
+        if (log.hasOutdatedLayout()
+                || excessBytes >= (syncCount - sealSyncCount >= MIN_SYNCS_PER_SEGMENT ? 0 : MAX_EXCESS_SEGMENT_BYTES)) {
             sealSyncCount = syncCount;
             failures.run(this::startSegment);
         }

@@ -43,12 +43,12 @@ public final class LogVerifier {
     private void verifySegment(Segment segment, long endPosition) {
         try (DiskFile device = disk.openUncached(WriteAheadLog.getSegmentName(segment.getNumber()))) {
             while (position < endPosition) {
-                RaftRecord record = segment.read(device, position);
+                RaftRecord record = segment.readNext(device, position);
                 if (record == null) {
                     requireRetired(segment, null);
                     return;
                 }
-                position += Segment.getStoredSize(record);
+                position = segment.getPosition(record, position) + Segment.getStoredSize(record);
             }
         } catch (UncheckedIOException e) {
             requireRetired(segment, e);

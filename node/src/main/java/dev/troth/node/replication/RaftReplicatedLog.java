@@ -182,6 +182,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public void enableMirroring() {
+        executor.execute(() -> Objects.requireNonNull(member).enableMirroring());
+    }
+
+    @Override
     public void transferLeadership() {
         executor.execute(() -> runIfParticipating(RaftParticipant::transferLeadership));
     }

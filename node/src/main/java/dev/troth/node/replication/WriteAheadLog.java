@@ -36,14 +36,19 @@ final class WriteAheadLog {
     private final Deque<Segment> segments = new ConcurrentLinkedDeque<>();
     private final Deque<String> spareNames = new ArrayDeque<>();
     private final List<Long> discardedNumbers = new ArrayList<>();
+    private final BatchMirror mirror = new BatchMirror();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long lastRestoredNumber;
     private boolean synced;
     private boolean corrupt;
     private boolean hasInterruptedRewrite;
 
-    /** Whether {@link #syncedEnd} covers every record but votes, which a recovery replaces. */
+    /** Whether {@link #syncedEnd} or {@link #mirror} covers every record but votes, which a recovery replaces. */
     private boolean endRecorded;
+    /** The last segment whose existence this process has recorded in {@link #syncedEnd}. */
+    private long recordedNumber;
+
+    private boolean mirroring;
 
     /**
      * Passes the valid records to {@code reader}, in order. Call {@link #startSegment} before the first append. No file
@@ -81,6 +86,16 @@ final class WriteAheadLog {
         return segments.isEmpty();
     }
 
+    /** Gives later segments the mirrored layout. A log that has such a segment keeps that layout across starts. */
+    void enableMirroring() {
+        mirroring = true;
+    }
+
+    /** Returns whether {@link #startSegment} would change the layout. */
+    boolean hasOutdatedLayout() {
+        return mirroring && !segments.getLast().isMirrored();
+    }
+
     /** Seals the current segment, which makes it durable, and continues in a new one. */
     void startSegment() {
         removeDiscardedFiles();
@@ -94,7 +109,9 @@ final class WriteAheadLog {
         }
         segments.add(new Segment(number, disk.open(getSegmentName(number))));
         disk.syncDirectory();
-        append(RaftRecord.newBuilder().setPreviousSegmentLength(previous == null ? 0 : previous.getLength()));
+        append(RaftRecord.newBuilder()
+                .setPreviousSegmentLength(previous == null ? 0 : previous.getLength())
+                .setMirrored(mirroring));
     }
 
     /**
@@ -104,7 +121,7 @@ final class WriteAheadLog {
     void rewriteRecords(Consumer<Function<RaftRecord.Builder, Segment.Location>> writer) {
         long number = segments.getLast().getNumber() + 2;
         Segment replacement = new Segment(number, disk.open(REWRITE_FILE_NAME));
-        append(replacement, RaftRecord.newBuilder().setPreviousSegmentLength(0));
+        append(replacement, RaftRecord.newBuilder().setPreviousSegmentLength(0).setMirrored(mirroring));
         writer.accept(record -> append(replacement, record));
         replacement.sync();
         disk.rename(REWRITE_FILE_NAME, getSegmentName(number));
@@ -133,11 +150,14 @@ final class WriteAheadLog {
         RaftRecord record = builder.setSyncedLength(segment.getSyncedLength()).build();
         int size = Segment.getStoredSize(record);
         if (buffer.capacity() < size) {
-            buffer = ByteBuffer.allocateDirect(Math.max(size, buffer.capacity() + buffer.capacity() / 2));
+            buffer = ByteBuffer.allocateDirect(
+                    (int) Segment.alignToPage(Math.max(size, buffer.capacity() + buffer.capacity() / 2)));
         }
         synced = false;
         endRecorded &= record.hasVote() || record.hasPreviousSegmentLength();
-        return segment.append(record, buffer);
+        Segment.Location location = segment.append(record, buffer);
+        mirror.addRecord(buffer.slice(0, size));
+        return location;
     }
 
     boolean isSynced() {
@@ -146,19 +166,28 @@ final class WriteAheadLog {
 
     void sync() {
         segments.getLast().sync();
+        mirror.startBatch();
         synced = true;
     }
 
     /**
-     * Syncs, and then stores two proofs of that, with which the next start tells corruption from a torn write: the durable
-     * {@link SyncedEndFile}, and a sync mark, which is an empty, unsynced record.
+     * Syncs with the evidence by which the next start tells corruption from a torn write. That is a {@link BatchMirror}'s copy
+     * if possible. Otherwise it is the {@link SyncedEndFile}, which takes a second sync, and also shows that a segment is missing.
+     * A segment that is not mirrored gets a sync mark too, which is an empty, unsynced record.
      */
     void syncAndMark() {
+        Segment segment = segments.getLast();
+        if (!endRecorded && segment.isMirrored() && segment.getNumber() == recordedNumber) {
+            endRecorded = mirror.tryWriteCopy(segment);
+        }
         sync();
         if (!endRecorded) {
-            syncedEnd.recordEnd(segments.getLast());
+            syncedEnd.recordEnd(segment);
+            recordedNumber = segment.getNumber();
         }
-        append(RaftRecord.newBuilder());
+        if (!segment.isMirrored()) {
+            append(RaftRecord.newBuilder());
+        }
         synced = true;
         endRecorded = true;
     }
@@ -250,7 +279,7 @@ final class WriteAheadLog {
         Segment segment = new Segment(number, disk.open(getSegmentName(number)));
         segment.sync();
         try (DiskFile device = disk.openUncached(getSegmentName(number))) {
-            RaftRecord record = segment.read(device, 0);
+            RaftRecord record = segment.readNext(device, 0);
             Segment previous = segments.peekLast();
             if (record == null || (previous != null && previous.getLength() != record.getPreviousSegmentLength())) {
                 corrupt = record != null || segment.hasCorruptTail(device);
@@ -258,8 +287,12 @@ final class WriteAheadLog {
                 return false;
             }
             segments.add(segment);
-            for (; record != null; record = segment.read(device, segment.getLength())) {
+            for (; record != null; record = segment.readNext(device, segment.getLength())) {
                 reader.accept(record, segment.advance(record));
+                if (record.getMirrored()) {
+                    segment.loadCopies(device);
+                    mirroring = true;
+                }
             }
             segment.markSynced();
             return true;

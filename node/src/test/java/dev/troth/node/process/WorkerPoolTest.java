@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,9 +71,22 @@ class WorkerPoolTest {
     }
 
     @Test
+    void anExecutorWithShortTasksRunsOnTheThreadThatRanLast() {
+        Thread lastThread =
+                CompletableFuture.supplyAsync(Thread::currentThread, first).join();
+        while (LockSupport.getBlocker(lastThread) == null) {
+            Thread.onSpinWait();
+        }
+
+        assertThat(CompletableFuture.supplyAsync(Thread::currentThread, second).join())
+                .isSameAs(lastThread);
+    }
+
+    @Test
     void anExecutorWithLongTasksRunsOnItsOwnThread() {
         for (int count = 0; count < 8; count++) {
             CompletableFuture.runAsync(WorkerPoolTest::waitFiveMillis, second).join();
+            CompletableFuture.runAsync(WorkerPoolTest::waitFiveMillis, first).join();
         }
 
         CompletableFuture<String> threadName = CompletableFuture.runAsync(WorkerPoolTest::waitFiveMillis, first)

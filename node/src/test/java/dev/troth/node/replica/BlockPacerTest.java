@@ -70,11 +70,20 @@ class BlockPacerTest {
     }
 
     @Test
-    void noPriorityShortensTheIntervalAtFullLoadOrTheConfiguredMinimum() {
+    void immediateInputsWaitAtFullLoadOnlyAfterABurst() {
         certifyBlocks(100, LARGE_BLOCK_BYTES, ofMillis(2));
         pacer.onProposed(nowNanos, LARGE_BLOCK_BYTES, /* full= */ false);
-        assertThat(getDelay(IMMEDIATE)).isEqualTo(ofMillis(6));
 
+        for (int blockCount = 0; blockCount < 40; blockCount++) {
+            assertThat(getDelay(IMMEDIATE)).isEqualTo(ofMillis(blockCount <= 16 ? 0 : 6));
+            nowNanos += getDelay(IMMEDIATE).toNanos();
+            pacer.recordImmediateBlock(nowNanos);
+            pacer.onProposed(nowNanos, LARGE_BLOCK_BYTES, /* full= */ false);
+        }
+    }
+
+    @Test
+    void noPriorityShortensTheConfiguredMinimum() {
         pacer = new BlockPacer(ofMillis(30), nowNanos);
         pacer.onProposed(nowNanos, SMALL_BLOCK_BYTES, /* full= */ false);
         assertThat(getDelay(IMMEDIATE)).isEqualTo(ofMillis(30));

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 /** An inode: its cached contents, its durable contents, and the unsynced operations that separate them. */
 final class SimulatedFile {
     private static final int SECTOR_BYTES = 512;
+    private static final int PAGE_BYTES = 4096;
 
     private final List<Operation> unsynced = new ArrayList<>();
     private Contents cached = new Contents();
@@ -111,6 +112,21 @@ final class SimulatedFile {
         }
         unsynced.clear();
         cached = durable.copy();
+    }
+
+    /** Zeroes each page of the device that an unsynced write touches, including its synced bytes. */
+    void destroyDirtyPages() {
+        for (Operation operation : unsynced) {
+            if (operation instanceof Write(int position, byte[] bytes)) {
+                int start = position / PAGE_BYTES * PAGE_BYTES;
+                int end = Math.min(durable.size, Math.ceilDiv(position + bytes.length, PAGE_BYTES) * PAGE_BYTES);
+                if (start < end) {
+                    durable.apply(new Write(start, new byte[end - start]));
+                }
+            }
+        }
+        unsynced.clear();
+        hasLostWrites = true;
     }
 
     /** Returns a file that durably holds this file's cached contents. */

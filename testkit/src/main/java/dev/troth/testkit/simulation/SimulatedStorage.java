@@ -38,6 +38,7 @@ public final class SimulatedStorage {
     private int mutationsUntilPowerLoss;
     private boolean full;
     private Predicate<String> failingSyncFilter = _ -> false;
+    private Predicate<String> destroyedPagesFilter = _ -> false;
     private @Nullable Mount mount;
 
     private record Mount(Path dataDirectory, StateStore stateStore) {}
@@ -90,6 +91,11 @@ public final class SimulatedStorage {
      */
     public void schedulePowerLoss(int mutationCount) {
         mutationsUntilPowerLoss = mutationCount;
+    }
+
+    /** Makes a power loss destroy each page with an unsynced write in the selected directories, synced bytes included. */
+    public void setDestroyedDirtyPages(Predicate<String> directoryNameFilter) {
+        destroyedPagesFilter = directoryNameFilter;
     }
 
     /** Flips one bit of the byte at {@code position}, both on the disk and in the page cache. */
@@ -204,7 +210,14 @@ public final class SimulatedStorage {
 
     void losePower() {
         mutationsUntilPowerLoss = 0;
-        directories.values().forEach(directory -> directory.losePower(random));
+        directories.forEach((name, directory) -> {
+            if (destroyedPagesFilter.test(name)) {
+                directory
+                        .listFiles()
+                        .forEach(fileName -> directory.getFile(fileName).destroyDirtyPages());
+            }
+            directory.losePower(random);
+        });
         hostDirectory.losePower(random);
         durableBatchCount = Math.max(durableBatchCount, stateBatches.size() - random.nextInt(MAX_LOST_BATCHES + 1));
         stateBatches.subList(durableBatchCount, stateBatches.size()).clear();

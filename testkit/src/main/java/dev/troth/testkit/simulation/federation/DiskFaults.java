@@ -7,6 +7,7 @@ import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +104,10 @@ record DiskFaults(
         if (names.isEmpty() || !budget.allowsLoss(organization)) {
             return null;
         }
-        storage.corruptDeviceByte("raft", choices.drawElement(names), choices.drawInt(0, 1_000));
+        String name = choices.drawElement(names);
+        try (DiskFile file = storage.openDisk("raft").open(name)) {
+            storage.corruptDeviceByte("raft", name, skipPadding(file, choices.drawInt(0, 1_000)));
+        }
         replica.markLogDamaged();
         var scrubbed = new AtomicBoolean();
         budget.recordLoss(replica, scrubbed::get);
@@ -205,6 +209,17 @@ record DiskFaults(
         return restart;
     }
 
+    /** Returns the position of the last nonzero byte up to {@code position}, or 0. Most of a small log segment is padding. */
+    private static int skipPadding(DiskFile file, int position) {
+        ByteBuffer bytes = ByteBuffer.allocate(position + 1);
+        file.read(0, bytes);
+        int index = position;
+        while (index > 0 && bytes.get(index) == 0) {
+            index--;
+        }
+        return index;
+    }
+
     /** Flips one bit, often near the end of a file, where corruption resembles a torn write. */
     private void corruptFile(SimulatedStorage storage, String directoryName) {
         Disk disk = storage.openDisk(directoryName);
@@ -216,6 +231,7 @@ record DiskFaults(
             int size = (int) file.getSize();
             if (size > 0) {
                 int position = choices.drawInt(choices.drawChance(0.3) ? Math.max(0, size - 512) : 0, size - 1);
+                position = directoryName.equals("raft") ? skipPadding(file, position) : position;
                 context.recordStep("corrupt_byte", directoryName + "/" + fileName + " at " + position + " of " + size);
                 storage.corruptByte(directoryName, fileName, position);
             }

@@ -13,6 +13,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the monotonic clock, and wall clocks that drift. */
 class ClockFaultTest extends TwoOrganizationScenario {
+    /** No connection times out in it, so the first input arrives while the leader's last confirmation still looks new. */
+    private static final Duration SHORT_FREEZE = ofMillis(2500);
+
     private int writeCount;
 
     @ParameterizedTest
@@ -139,6 +143,52 @@ class ClockFaultTest extends TwoOrganizationScenario {
         assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_ABORTED);
     }
 
+    @Test
+    void leaderWhoseClocksFrozeAcceptsNoOfferThatWasSentInTimeAndArrivesLate() {
+        SimulatedReplica leader = stopOneFollower();
+        openRound(ofSeconds(5));
+        simulation.runFor(ofSeconds(1));
+
+        deliverAfterFreeze(leader, () -> {
+            var _ = send(getReplica(0), submit("late"));
+        });
+
+        assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_ABORTED);
+    }
+
+    @Test
+    void leaderWhoseClocksFrozeAcceptsNoWithdrawalThatWasSentInTimeAndArrivesLate() {
+        SimulatedReplica leader = stopOneFollower();
+        openRound(ofSeconds(5));
+        simulation.runFor(ofSeconds(1));
+        call(getReplica(0), submit("kept"));
+        var request = WithdrawPledgeRequest.newBuilder()
+                .setRoundId(ROUND_ID)
+                .setName("kept")
+                .build();
+
+        deliverAfterFreeze(leader, () -> {
+            var _ = send(getReplica(0), service -> service.withdrawPledge(ADMIN, request));
+        });
+
+        assertThat(readRound().getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void leaderWhoseClocksFrozeLogsNoSliceThatWasCertifiedDuringTheFreeze() {
+        SimulatedReplica leader = stopOneFollower();
+        long height = home.getCertifiedHeight();
+        context.schedule(ofMillis(1500), () -> {
+            var _ = send(getReplica(0), openRound("announced", 1, ofMinutes(30)));
+        });
+
+        suspendMachines(List.of(leader.getMachine()), SHORT_FREEZE);
+        leader.getMachine().setClockOffset(SHORT_FREEZE.negated());
+        simulation.runFor(ofSeconds(2));
+
+        assertThat(home.getCertifiedHeight()).isEqualTo(height);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void frozenClocksBesideADeadAndASuspendedMemberConfirmNoLatePledge(boolean leaderFrozen) {
@@ -210,6 +260,20 @@ class ClockFaultTest extends TwoOrganizationScenario {
         suspendMachines(List.of(follower.getMachine()), ofSeconds(20));
 
         assertRefused(follower, service -> service.getResource(ADMIN, request), ErrorCode.ERROR_CODE_UNAVAILABLE);
+    }
+
+    /** The message of {@code request} is certified before the deadline, and reaches the frozen {@code leader} 2 s after it. */
+    private void deliverAfterFreeze(SimulatedReplica leader, Runnable request) {
+        simulation.runFor(ofMillis(readRound().getTerms().getDeadlineMillis() - simulation.getWallMillis() - 600));
+        simulation.getNetwork().setLatency(ofMillis(1), SHORT_FREEZE);
+        request.run();
+        simulation.runFor(ofMillis(100));
+        simulation.getNetwork().setLatency(ofMillis(1), ofMillis(10));
+        suspendMachines(List.of(leader.getMachine()), SHORT_FREEZE);
+        leader.getMachine().setClockOffset(SHORT_FREEZE.negated());
+        simulation.runFor(ofSeconds(10));
+        leader.getMachine().setClockOffset(Duration.ZERO);
+        simulation.runFor(ofSeconds(10));
     }
 
     /** Returns the home's leader. */
