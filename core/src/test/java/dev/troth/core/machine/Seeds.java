@@ -10,6 +10,9 @@ import java.util.stream.LongStream;
 final class Seeds {
     private static final int MAX_REPORTED_COUNT = 10;
 
+    /** With one thread for each of 32 cores, the largest workloads exhaust a heap of 2 GiB. */
+    private static final long HEAP_BYTES_PER_THREAD = 160 << 20;
+
     interface SeedCheck {
         void checkSeed(long seed) throws VerificationException;
     }
@@ -21,15 +24,21 @@ final class Seeds {
         Long selectedSeed = Long.getLong("troth.core.seed");
         int seedCount = Math.max(defaultCount, Integer.getInteger("troth.core.seeds", 0));
         Map<Long, AssertionError> failures = Collections.synchronizedMap(new TreeMap<>());
-        (selectedSeed == null ? LongStream.range(0, seedCount) : LongStream.of(selectedSeed))
-                .parallel()
-                .forEach(seed -> {
-                    try {
-                        check.checkSeed(seed);
-                    } catch (AssertionError | RuntimeException | VerificationException e) {
-                        failures.put(seed, new AssertionError("seed=" + seed, e));
-                    }
-                });
+        Runnable checkSeeds =
+                () -> (selectedSeed == null ? LongStream.range(0, seedCount) : LongStream.of(selectedSeed))
+                        .parallel()
+                        .forEach(seed -> {
+                            try {
+                                check.checkSeed(seed);
+                            } catch (AssertionError | RuntimeException | VerificationException e) {
+                                failures.put(seed, new AssertionError("seed=" + seed, e));
+                            }
+                        });
+        Runtime runtime = Runtime.getRuntime();
+        try (var pool = new ForkJoinPool(
+                Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors()))) {
+            pool.submit(checkSeeds).join();
+        }
         if (!failures.isEmpty()) {
             var error = new AssertionError("failed seeds: " + failures.keySet());
             failures.values().stream().limit(MAX_REPORTED_COUNT).forEach(error::addSuppressed);
