@@ -4,6 +4,7 @@ import dev.troth.ledger.VerificationException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.LongStream;
 
 /** Runs a seeded test. Set {@code -Dtroth.core.seeds} for a longer run, and {@code -Dtroth.core.seed} to repeat one seed. */
