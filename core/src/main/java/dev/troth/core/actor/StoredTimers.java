@@ -3,6 +3,7 @@ package dev.troth.core.actor;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.RoundTimerRow;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +19,8 @@ public final class StoredTimers {
     /** An entry in each collection, and a round id of the maximum length. */
     private static final long BYTES_PER_TIMER = 320;
 
+    private static final int MAX_UNSORTED_COUNT = 4_096;
+
     /** The fields are those of {@link RoundTimerRow}. */
     public record Timer(long dueMillis, String roundId, long startMillis) {
         public Timer(long dueMillis, String roundId) {
@@ -28,6 +31,10 @@ public final class StoredTimers {
     private final Table table;
     private final NavigableSet<Timer> timers =
             new TreeSet<>(Comparator.comparingLong(Timer::dueMillis).thenComparing(Timer::roundId));
+    /** Not in {@link #timers} yet. A common deadline adds thousands, and none is due soon. */
+    private final List<Timer> unsorted = new ArrayList<>();
+
+    private long unsortedDueMillis = TimerQueue.NEVER;
     private final Map<String, Timer> timersByRound = new HashMap<>();
     private final Set<String> changedRoundIds = new LinkedHashSet<>();
 
@@ -50,6 +57,7 @@ public final class StoredTimers {
     public void removeTimer(String roundId) {
         Timer timer = timersByRound.remove(roundId);
         if (timer != null) {
+            sortTimers();
             timers.remove(timer);
             changedRoundIds.add(roundId);
         }
@@ -57,24 +65,27 @@ public final class StoredTimers {
 
     /** Removes and returns the first timer that is due at {@code nowMillis}, if there is one. */
     public @Nullable Timer pollDue(long nowMillis) {
-        if (timers.isEmpty() || getNextDueMillis() > nowMillis) {
+        if (isEmpty() || getNextDueMillis() > nowMillis) {
             return null;
         }
+        sortTimers();
         Timer first = timers.first();
         removeTimer(first.roundId());
         return first;
     }
 
     public boolean isEmpty() {
-        return timers.isEmpty();
+        return timersByRound.isEmpty();
     }
 
     public long getNextDueMillis() {
-        return timers.isEmpty() ? TimerQueue.NEVER : timers.first().dueMillis();
+        return Math.min(
+                unsortedDueMillis,
+                timers.isEmpty() ? TimerQueue.NEVER : timers.first().dueMillis());
     }
 
     public long getChargedBytes() {
-        return BYTES_PER_TIMER * timers.size();
+        return BYTES_PER_TIMER * timersByRound.size();
     }
 
     public void captureChanges(List<RowSource> sources) {
@@ -95,7 +106,17 @@ public final class StoredTimers {
     }
 
     private void putTimer(Timer timer) {
-        timers.add(timer);
+        if (unsorted.size() == MAX_UNSORTED_COUNT) {
+            sortTimers();
+        }
+        unsorted.add(timer);
+        unsortedDueMillis = Math.min(unsortedDueMillis, timer.dueMillis());
         timersByRound.put(timer.roundId(), timer);
+    }
+
+    private void sortTimers() {
+        unsorted.forEach(timers::add);
+        unsorted.clear();
+        unsortedDueMillis = TimerQueue.NEVER;
     }
 }

@@ -77,9 +77,9 @@ final class Capacity {
         return List.copyOf(prunedByPeriod.values());
     }
 
-    /** Frees memory, and changes no answer. */
-    void releaseCache() {
-        usage.releaseEntries();
+    /** Changes no answer. */
+    void resizeCache(int windowCount) {
+        usage.resizeEntries(windowCount);
     }
 
     void prefetchWindow(Window window, Prefetcher prefetcher) {

@@ -119,11 +119,14 @@ final class EscrowMemory {
                             + limits.maxPledgeBytes() + " bytes of memory");
         }
         Holdings holdings = resource.getHoldings();
-        WindowMap<?> windows = isShared ? holdings.getClaims().getWindows() : holdings.getReservations();
-        if (holdings.getWindowCount() >= limits.maxWindowCount() && windows.find(window) == null) {
+        SharedClaims claims = holdings.getClaims();
+        if (holdings.getWindowCount() >= limits.maxWindowCount()
+                && (isShared ? claims.getWindows().find(window) == null : !holdings.hasReservation(window))) {
             return createWindowError(resource, "pledges or commitments", limits.maxWindowCount());
         }
-        if (isShared && windows.size() >= limits.maxSharedWindowCount() && windows.find(window) == null) {
+        if (isShared
+                && claims.getWindows().size() >= limits.maxSharedWindowCount()
+                && claims.getWindows().find(window) == null) {
             return createWindowError(resource, "shared pledges", limits.maxSharedWindowCount());
         }
         if (isShared && holdings.getSharedPledgeCount() >= limits.maxSharedPledgeCount()) {

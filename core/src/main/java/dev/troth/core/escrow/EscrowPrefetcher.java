@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * references, so that the processor overlaps its cache misses.
  */
 public final class EscrowPrefetcher {
+    private static final int MAX_OUTCOME_PLEDGE_COUNT = 64;
+
     private final Resources resources;
     private final PledgeIndexes indexes;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -69,11 +71,48 @@ public final class EscrowPrefetcher {
         }
     }
 
-    /** Prefetches what ending the holds of the pledges that {@code changes} resolve reads. */
+    /** Prefetches what applying an outcome to each of {@code rounds} reads for its first pledges. */
+    public void prefetchOutcomes(List<@Nullable Participation> rounds) {
+        List<RoundPledges> undecided = listUndecidedPledges(rounds);
+        for (Participation round : rounds) {
+            if (round != null) {
+                prefetcher.touch(
+                        round.getTerms().getTargetKw() + round.getPledges().getOfferedCount());
+            }
+        }
+        PledgePages.prefetchLastPages(undecided, prefetcher);
+        List<OwnPledge> pledges = new ArrayList<>();
+        for (RoundPledges round : undecided) {
+            for (int index = 0; index < Math.min(round.getOfferedCount(), MAX_OUTCOME_PLEDGE_COUNT); index++) {
+                pledges.add(round.getPledge(index));
+            }
+        }
+        for (OwnPledge pledge : pledges) {
+            pledge.page.prefetchPledge(pledge.slot, prefetcher);
+        }
+        ResourceActor[] owners = new ResourceActor[pledges.size()];
+        for (int index = 0; index < owners.length; index++) {
+            owners[index] = resources.getOwner(pledges.get(index));
+        }
+        for (ResourceActor resource : owners) {
+            prefetcher.touch(
+                    (long) resource.getId().length() + resource.getHoldings().getSharedPledgeCount());
+        }
+        for (ResourceActor resource : owners) {
+            prefetcher.touch(resource.getId());
+            resource.getHoldings().prefetchCommittedHolds(prefetcher);
+        }
+        for (RoundPledges round : undecided) {
+            round.prefetchGrants(prefetcher);
+        }
+    }
+
+    /** Prefetches what ending the holds of the pledges that {@code changes} resolve reads, unless that is deferred. */
     void prefetchResolutions(Participation round, List<PledgeChange> changes) {
-        List<ResourceActor> owners = new ArrayList<>(round.getPledges().getAcceptedCount());
-        for (PledgeChange change : changes) {
-            if (change.event() instanceof PledgeEvent.Resolved) {
+        List<ResourceActor> owners = new ArrayList<>();
+        for (int index = 0; index < changes.size(); index++) {
+            PledgeChange change = changes.get(index);
+            if (change.event() instanceof PledgeEvent.Resolved && !PledgeChange.startsPlainEffect(changes, index)) {
                 owners.add(resources.getOwner(change.pledge()));
             }
         }
@@ -81,7 +120,6 @@ public final class EscrowPrefetcher {
             resource.prefetchHoldings(prefetcher);
         }
         for (ResourceActor resource : owners) {
-            prefetcher.touch(resource.getId());
             resource.prefetchWindow(round.getWindow(), prefetcher);
         }
     }

@@ -41,6 +41,7 @@ final class EscrowRecorder {
     private final PledgeIndexes indexes;
     private final EscrowMessages messages;
     private final LockScheduler locks;
+    private final ConversionScheduler conversions = new ConversionScheduler();
     /** The rounds in which this block's commands declined a committed pledge. Each is solved once, at the block's end. */
     private final Set<Participation> declinedRounds = new LinkedHashSet<>();
 
@@ -143,7 +144,7 @@ final class EscrowRecorder {
         for (GrantChange change : decision.grantChanges()) {
             recordGrantEvent(change.resource(), round.getPledges(), change.event());
             resources.updateIndexes(change.resource());
-            locks.requestPass(change.resource(), log.getTimeMillis());
+            locks.requestPass(change.resource(), round.getWindow(), log.getTimeMillis());
             if (change.event().hasGrantRequested()) {
                 locks.addRequestAllowance();
             }
@@ -183,6 +184,7 @@ final class EscrowRecorder {
         declinedRounds.forEach(round -> round.getPledges().runWithoutCachingPages(() -> recordLostDependents(round)));
         declinedRounds.clear();
         locks.endBlock();
+        conversions.endBlock();
         EscrowOutput ended = output;
         output = new EscrowOutput();
         return ended;
@@ -211,9 +213,14 @@ final class EscrowRecorder {
         OwnPledge pledge = resource.applyRecorded(round.getPledges(), event, decision.replaced(), sequence);
         indexes.applyRecorded(round, event, pledge);
         addSubjectUsage(round, pledge, 1);
+        conversions.addPledgeAllowance();
+        if (event.terms().hasCondition()) {
+            ConditionHints.storeHint(
+                    pledge, event.terms().getCondition(), round.getTerms().getTargetKw(), resources);
+        }
         resources.updateIndexes(resource);
         resources.getMemory().updateCharge(round);
-        locks.requestPass(resource, log.getTimeMillis());
+        locks.requestPass(resource, round.getWindow(), log.getTimeMillis());
         rounds.markChanged(round);
         messages.sendOffer(round, event, resource);
         return pledge;
@@ -221,7 +228,16 @@ final class EscrowRecorder {
 
     private void recordChanges(Participation round, List<PledgeChange> changes) {
         long cancelledKw = 0;
-        for (PledgeChange change : changes) {
+        for (int index = 0; index < changes.size(); index++) {
+            PledgeChange change = changes.get(index);
+            if (PledgeChange.startsPlainEffect(changes, index)) {
+                recordPlainEffect(
+                        round,
+                        change.pledge(),
+                        change.event(),
+                        changes.get(++index).event());
+                continue;
+            }
             recordEvent(round, change.pledge(), change.event());
             recordOutdatedWarning(round, change.pledge());
             if (change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
@@ -262,12 +278,11 @@ final class EscrowRecorder {
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
         boolean wasStandby = pledge.isStandby();
-        long sequence = appendEvent(
-                resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
+        long sequence = appendEvent(resource, pledge, event);
         if (resources.applyEvent(resource, pledge, event, sequence, log.getHeight(), log.getRules())) {
             resources.updateIndexes(resource);
         }
-        locks.requestPass(resource, log.getTimeMillis());
+        locks.requestPass(resource, round.getWindow(), log.getTimeMillis());
         rounds.markChanged(round);
         messages.sendMessages(round, pledge, event, previousState, log.getRules());
         switch (event) {
@@ -282,13 +297,32 @@ final class EscrowRecorder {
             case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
             case PledgeEvent.LockStateChanged(LockChanged change)
             when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();
-            case PledgeEvent.Issued(long kw, boolean late) ->
-                output.effects()
-                        .add(new IssuedEffect(
-                                round.getId(), resource.getId(), pledge.getName(), kw, round.getWindow(), late));
+            case PledgeEvent.Issued(long kw, boolean late) -> addEffect(round, pledge, kw, late);
             case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
             default -> {}
         }
+    }
+
+    /** A faster equivalent of recording both events. Most pledges end this way. */
+    private void recordPlainEffect(Participation round, OwnPledge pledge, PledgeEvent resolution, PledgeEvent effect) {
+        ResourceActor resource = resources.getOwner(pledge);
+        appendEvent(resource, pledge, resolution);
+        appendEvent(resource, pledge, effect);
+        resource.applyPlainEffect(pledge);
+        conversions.addResource(resource);
+        resources.getPruning().scheduleTimer(resource);
+        if (resource.hasLockRequests()) {
+            locks.requestPass(resource, log.getTimeMillis());
+        }
+        rounds.markChanged(round);
+        addSubjectUsage(round, pledge, -1);
+        addEffect(round, pledge, pledge.getKw(), /* late= */ false);
+    }
+
+    private void addEffect(Participation round, OwnPledge pledge, long kw, boolean late) {
+        output.effects()
+                .add(new IssuedEffect(
+                        round.getId(), pledge.getResourceId(), pledge.getName(), kw, round.getWindow(), late));
     }
 
     private void recordReport(Grant grant, GrantReport report) {
@@ -306,6 +340,10 @@ final class EscrowRecorder {
     private void recordGrantEvent(ResourceActor resource, RoundPledges round, EscrowEvent event) {
         appendEvent(resource, fields -> fields.writeFields(event));
         resource.applyGrantEvent(round, event);
+    }
+
+    private long appendEvent(ResourceActor resource, OwnPledge pledge, PledgeEvent event) {
+        return appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
     }
 
     private long appendEvent(ResourceActor resource, WireBody event) {

@@ -24,6 +24,12 @@ final class Grant {
     /** Whether the next checkpoint captures this grant. Maintained by {@link Grants}. */
     boolean changed;
 
+    /** Maintained by {@link Grants}. */
+    boolean isIndexedAsUnsatisfied;
+
+    private final Window window;
+    private @Nullable SharedClaim claim;
+
     private GrantRequest request = GrantRequest.getDefaultInstance();
     private long untilMillis;
 
@@ -37,6 +43,31 @@ final class Grant {
     Grant(ResourceActor resource, RoundPledges round) {
         this.resource = resource;
         this.round = round;
+        window = round.getWindow();
+        findClaim();
+    }
+
+    /** Call it after a change to the round's shared pledges. */
+    void findClaim() {
+        claim = resource.getHoldings().getClaims().find(round);
+    }
+
+    @Nullable
+    SharedClaim getClaim() {
+        return claim;
+    }
+
+    /** Returns whether the claim has all that it can use, and knows so. Only a rival that waits can then change its report. */
+    boolean isSatisfied() {
+        return report != null
+                && !report.getWaiting()
+                && report.getKeepKw() == report.getAttainableKw()
+                && report.getKeepKw() >= getLiveKw();
+    }
+
+    /** Returns whether the grant can take capacity from others, or is recalled. */
+    boolean isContending() {
+        return report == null || isWaiting() || isRecalled();
     }
 
     void restoreRow(GrantRow row) {
@@ -73,7 +104,7 @@ final class Grant {
     }
 
     Window getWindow() {
-        return round.getWindow();
+        return window;
     }
 
     GrantRequest getRequest() {
@@ -155,7 +186,6 @@ final class Grant {
     }
 
     private long getLiveKw() {
-        SharedClaim claim = resource.getHoldings().getClaims().find(round);
         return claim == null ? 0 : claim.sharedKw;
     }
 

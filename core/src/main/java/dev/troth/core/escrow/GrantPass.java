@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
@@ -88,10 +89,13 @@ final class GrantPass {
         Holdings holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
         lockRequests = resource.hasLockRequests() ? resource.getLockQueue().listRequests() : List.of();
-        claims = new ArrayList<>(holdings.getGrants().size());
+        Collection<Grant> grants = resource.hasLockRequests()
+                ? holdings.getGrants().listByPriority()
+                : holdings.getGrants().listUnsettled(capacity);
+        claims = new ArrayList<>(grants.size());
         boolean hasTimeout = holdings.getGrants().getNextTimeoutMillis() <= nowMillis;
-        for (Grant grant : holdings.getGrants().listByPriority()) {
-            SharedClaim pledges = holdings.getClaims().find(grant.round);
+        for (Grant grant : grants) {
+            SharedClaim pledges = grant.getClaim();
             pledgeCount += pledges == null ? 0 : pledges.pledgeCount;
             claims.add(new Claim(grant, pledges, nowMillis, hasTimeout));
         }
@@ -135,7 +139,7 @@ final class GrantPass {
     long getVisitCount() {
         LockQueue queue = resource.getLockQueue();
         return claims.size()
-                + pledgeCount / PLEDGES_PER_VISIT
+                + (pledgeCount + resource.getHoldings().getGrants().size()) / PLEDGES_PER_VISIT
                 + lockRequests.size()
                 + queue.precommitted.size()
                 + queue.recallable.size();

@@ -21,11 +21,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What rounds have of one resource, by window and by round. Apart from commitments and grants, it derives from the live pledges. */
 final class Holdings {
     private final WindowMap<Reservation> reservations;
     private final List<Reservation> changedCommitments = new ArrayList<>();
+    private final PledgeLinks links;
+    private @Nullable CommittedHolds committedHolds;
     private final SharedClaims claims;
     private int sharedPledgeCount;
     private Grants grants = Grants.NONE;
@@ -35,6 +38,7 @@ final class Holdings {
 
     Holdings(ResourceRow row, ResourceHeadRow head, PledgeLinks links) {
         reservations = new WindowMap<>(window -> new Reservation(window, links));
+        this.links = links;
         claims = new SharedClaims(links);
         pruning = new PruningState(head);
         limits = new ResourceLimits(row.getTerms(), row.hasCeiling() ? row.getCeiling() : row.getTerms());
@@ -91,6 +95,10 @@ final class Holdings {
             sharedPledgeCount += liveCount;
             claims.updatePledge(pledge, liveCount, heldKw, lockedKw, precommittedKw);
             capacity.add(pledge.getWindow(), committedKw, precommittedKw, lockedKw);
+            Grant grant = pledge.getRound().hasGrants() ? grants.find(pledge.getRound()) : null;
+            if (grant != null) {
+                grants.updateGrant(grant, Grant::findClaim);
+            }
         } else {
             Reservation reservation = reservations.getOrCreate(pledge.getWindow());
             if (committedKw != 0) {
@@ -101,9 +109,32 @@ final class Holdings {
         }
         if (!after.live()) {
             pruning.endLivePledge(pledge.getWindow());
-            releaseCacheIfIdle();
         }
+        resizeCache();
         return true;
+    }
+
+    /** Accounts for the commitment in full of a firm pledge. */
+    void commitHold(OwnPledge pledge) {
+        if (committedHolds == null) {
+            committedHolds = new CommittedHolds();
+        } else if (committedHolds.isFull()) {
+            committedHolds.drainAll(this::convertHold);
+        }
+        committedHolds.addHold(pledge.getWindow(), pledge.page.getLink(pledge.slot), pledge.getKw());
+        pledge.page.setLink(pledge.slot, PledgeLinks.NONE);
+        pruning.addCommitment(pledge.getWindow());
+    }
+
+    /** Converts the {@link CommittedHolds}, and returns their number. */
+    int convertHolds() {
+        if (committedHolds == null) {
+            return 0;
+        }
+        int count = committedHolds.size();
+        committedHolds.drainAll(this::convertHold);
+        committedHolds = null;
+        return count;
     }
 
     Grant getOrCreateGrant(ResourceActor resource, RoundPledges round) {
@@ -120,7 +151,7 @@ final class Holdings {
         capacity.add(grant.getWindow(), 0, 0, grant.getHeldKw() - previousKw);
         if (grant.hasEnded()) {
             pruning.endLivePledge(grant.getWindow());
-            releaseCacheIfIdle();
+            resizeCache();
         }
     }
 
@@ -135,6 +166,7 @@ final class Holdings {
 
     /** A declined commitment stays consumed for other rounds; it only stops preventing a lower capacity. */
     void declineCommitment(Window window, long kw) {
+        convertHoldsIn(window);
         Reservation reservation = reservations.find(window);
         if (reservation != null && reservation.committedKw > 0) {
             reservation.declinedKw += kw;
@@ -146,7 +178,7 @@ final class Holdings {
     List<Commitment> applyPruned(CommitmentsPruned event) {
         List<Commitment> commitments = new ArrayList<>();
         for (Window window : event.getWindowsList()) {
-            Reservation reservation = Objects.requireNonNull(reservations.find(window));
+            Reservation reservation = Objects.requireNonNull(getReservations().find(window));
             commitments.add(Commitment.newBuilder()
                     .setWindow(window)
                     .setCommittedKw(reservation.committedKw)
@@ -181,6 +213,7 @@ final class Holdings {
     }
 
     void captureCommitments(String resourceId, List<RowSource> sources) {
+        convertHolds();
         for (Reservation reservation : changedCommitments) {
             reservation.changed = false;
             sources.add(reservation.captureCommitment(resourceId));
@@ -213,7 +246,12 @@ final class Holdings {
 
     /** The caller must not change the map. */
     WindowMap<Reservation> getReservations() {
+        convertHolds();
         return reservations;
+    }
+
+    boolean hasReservation(Window window) {
+        return reservations.find(window) != null;
     }
 
     /** Counts a window twice if it has both a reservation and a claim. */
@@ -242,6 +280,14 @@ final class Holdings {
         capacity.prefetchWindow(window, prefetcher);
     }
 
+    /** Prefetches what {@link #commitHold} reads. */
+    void prefetchCommittedHolds(Prefetcher prefetcher) {
+        prefetcher.touch(pruning.getNextEndMillis());
+        if (committedHolds != null) {
+            committedHolds.prefetchEnd(prefetcher);
+        }
+    }
+
     int getSharedPledgeCount() {
         return sharedPledgeCount;
     }
@@ -257,7 +303,8 @@ final class Holdings {
     /** Returns the ids of a few rounds that have committed or firm capacity in {@code span}, and then of {@code others}. */
     List<String> listHolderIds(Window span, Stream<RoundPledges> others) {
         Set<String> roundIds = new LinkedHashSet<>();
-        Iterator<Reservation> overlapping = reservations.streamOverlapping(span).iterator();
+        Iterator<Reservation> overlapping =
+                getReservations().streamOverlapping(span).iterator();
         while (roundIds.size() < Holders.MAX_NAMED_ROUNDS && overlapping.hasNext()) {
             overlapping.next().collectRoundIds(roundIds);
         }
@@ -275,18 +322,33 @@ final class Holdings {
         reservations.remove(reservation.window);
         reservation.committedKw = 0;
         markChanged(reservation);
-        releaseCacheIfIdle();
+        resizeCache();
     }
 
-    private void releaseCacheIfIdle() {
-        if (getWindowCount() == 0) {
-            capacity.releaseCache();
-        }
+    private void resizeCache() {
+        capacity.resizeCache(getWindowCount());
     }
 
     private void addCommitment(Reservation reservation, RoundPledges round, long kw) {
+        // A reservation names its first rounds.
+        convertHoldsIn(reservation.window);
         reservation.addCommitment(round.getId(), kw);
         pruning.addCommitment(reservation.window);
+        markChanged(reservation);
+    }
+
+    private void convertHoldsIn(Window window) {
+        if (committedHolds != null) {
+            committedHolds.drainWindow(window, this::convertHold);
+        }
+    }
+
+    private void convertHold(int node, long kw) {
+        RoundPledges round = links.getRound(node);
+        Reservation reservation = reservations.getOrCreate(round.getWindow());
+        reservation.addCommitment(round.getId(), kw);
+        reservation.firmKw -= kw;
+        reservation.removeNode(node);
         markChanged(reservation);
     }
 

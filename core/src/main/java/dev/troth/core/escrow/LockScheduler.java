@@ -5,6 +5,7 @@ import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.LockChanged;
+import dev.troth.proto.Window;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -60,6 +61,18 @@ final class LockScheduler {
             resource.lockPassMillis = TimerQueue.NEVER;
         }
         scheduleTimer(resource);
+    }
+
+    /** As above, after an event that changes only what {@code window} has. */
+    void requestPass(ResourceActor resource, Window window, long nowMillis) {
+        Holdings holdings = resource.getHoldings();
+        if (!resource.hasGrants()
+                || resource.hasLockRequests()
+                || holdings.getGrants().dependsOn(window, holdings.getCapacity())) {
+            requestPass(resource, nowMillis);
+        } else {
+            scheduleTimer(resource);
+        }
     }
 
     void scheduleTimer(ResourceActor resource) {

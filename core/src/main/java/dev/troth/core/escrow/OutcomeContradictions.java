@@ -12,9 +12,11 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what one participant can see to be false in an outcome. It knows the round's total and its own pledges, and
@@ -25,6 +27,9 @@ final class OutcomeContradictions {
     private final OutcomeSummary summary;
     private final List<OwnPledge> pledges;
     private final List<PledgeEvent.Resolved> resolutions;
+
+    /** Ascending. It is filled on first use. */
+    private int @Nullable [] committedResourceNumbers;
 
     // The next three are filled when a condition first names one of this organization's own.
 
@@ -83,7 +88,7 @@ final class OutcomeContradictions {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " is called in part, without a cap");
             }
-            if (pledge.hasOptions()) {
+            if (pledge.hasOptions() && !ConditionHints.isUncontradicted(pledge, this::isCommittedResource)) {
                 checkCondition(pledge);
             }
         }
@@ -91,6 +96,19 @@ final class OutcomeContradictions {
             throw new InvalidMessageException(
                     "committed_kw=" + summary.getCommittedKw() + " is less than the receiver's own " + ownKw + " kW");
         }
+    }
+
+    private boolean isCommittedResource(int resourceNumber) {
+        if (committedResourceNumbers == null) {
+            committedResourceNumbers = new int[pledges.size()];
+            Arrays.setAll(
+                    committedResourceNumbers,
+                    position -> resolutions.get(position).committedKw() > 0
+                            ? pledges.get(position).getResourceNumber()
+                            : -1);
+            Arrays.sort(committedResourceNumbers);
+        }
+        return Arrays.binarySearch(committedResourceNumbers, resourceNumber) >= 0;
     }
 
     private void checkCondition(OwnPledge pledge) throws InvalidMessageException {

@@ -37,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class ParticipationHost {
     private static final int RECENT_WINDOW_COUNT = 256;
 
+    private static final int MAX_IMMEDIATE_REMOVAL_COUNT = 64;
+
+    /** Searching the undecided rounds for one costs as much as visiting this many. */
+    private static final int VISITS_PER_SEARCH = 16;
+
     /** A direct-mapped cache. Rounds with equal windows share one instance, which stays in the processor's cache. */
     private final @Nullable Window[] recentWindows = new Window[RECENT_WINDOW_COUNT];
 
@@ -45,6 +50,8 @@ public final class ParticipationHost {
     private final EventLog log;
     private final ActorTable<Participation> rounds;
     private final NavigableSet<Participation> undecided = new TreeSet<>(Participation.PRIORITY);
+    /** Still in {@link #undecided}, from which a read or a checkpoint removes them together. */
+    private final List<Participation> newlyDecided = new ArrayList<>();
     /** Round ids, keyed by the position, from 1, at which this organization applied the round's outcome. */
     private final WriteOnceIndex<String, DecidedRoundRow> decided;
 
@@ -166,7 +173,7 @@ public final class ParticipationHost {
         if (event.hasAnnounced()) {
             addUndecided(round);
         } else if (event.hasOutcomeApplied()) {
-            undecided.remove(round);
+            newlyDecided.add(round);
             getBudget(round.getHomeId()).removeRound(round.getTerms());
             decided.put(Long.toString(++decidedCount), round.getId());
         }
@@ -174,6 +181,9 @@ public final class ParticipationHost {
 
     /** Returns the block's entries of the round feed. */
     public List<RoundUpdate> endBlock() {
+        if (newlyDecided.size() <= MAX_IMMEDIATE_REMOVAL_COUNT) {
+            removeDecided();
+        }
         List<RoundUpdate> blockUpdates = List.copyOf(updates);
         updates.clear();
         return blockUpdates;
@@ -181,6 +191,7 @@ public final class ParticipationHost {
 
     /** Returns the undecided rounds in priority order. The caller must not change the set. */
     public NavigableSet<Participation> getUndecided() {
+        removeDecided();
         return undecided;
     }
 
@@ -190,7 +201,7 @@ public final class ParticipationHost {
                 .setRoundId(roundId)
                 .setTerms(RoundTerms.newBuilder().setDeadlineMillis(deadlineMillis))
                 .build();
-        return undecided.tailSet(createRound(position, Window.getDefaultInstance()), false);
+        return getUndecided().tailSet(createRound(position, Window.getDefaultInstance()), false);
     }
 
     /** Returns the estimated memory of the undecided rounds, without pledges. */
@@ -209,6 +220,7 @@ public final class ParticipationHost {
     }
 
     public void captureChanges(long height, List<RowSource> sources) {
+        removeDecided();
         rounds.captureChanges(height, sources);
         decided.captureChanges(height, sources);
     }
@@ -231,6 +243,15 @@ public final class ParticipationHost {
 
     private Participation createRound(ParticipationRow row, Window window) {
         return new Participation(row, new RoundPledges(row, window, store, resourceIds));
+    }
+
+    private void removeDecided() {
+        if (newlyDecided.size() > undecided.size() / VISITS_PER_SEARCH) {
+            undecided.removeIf(round -> round.getOutcome() != null);
+        } else {
+            newlyDecided.forEach(undecided::remove);
+        }
+        newlyDecided.clear();
     }
 
     private void addUndecided(Participation round) {

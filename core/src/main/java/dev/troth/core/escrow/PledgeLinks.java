@@ -46,8 +46,9 @@ final class PledgeLinks {
         return node;
     }
 
-    /** Joins the neighbors of {@code node}, which belongs to a pledge of {@code round}, and frees it. */
-    void remove(int node, RoundPledges round) {
+    /** Joins the neighbors of {@code node}, and frees it. */
+    void remove(int node) {
+        RoundPledges round = getRound(node);
         set(getPrevious(node), NEXT, getNext(node));
         set(getNext(node), PREVIOUS, getPrevious(node));
         freeNodes[freeNodeCount++] = node;
@@ -66,7 +67,11 @@ final class PledgeLinks {
     }
 
     OwnPledge getPledge(int node) {
-        return Objects.requireNonNull(rounds.get(get(node, ROUND_SLOT))).getPledge(get(node, PLEDGE_INDEX));
+        return getRound(node).getPledge(get(node, PLEDGE_INDEX));
+    }
+
+    RoundPledges getRound(int node) {
+        return Objects.requireNonNull(rounds.get(get(node, ROUND_SLOT)));
     }
 
     private int allocateNode() {

@@ -42,10 +42,14 @@ abstract sealed class PledgeList permits Reservation, SharedClaim {
             firstNode = hasPledges() ? firstNode : lastNode;
             pledge.page.setLink(pledge.slot, lastNode);
         } else if (!isMember && node != PledgeLinks.NONE) {
-            firstNode = node == firstNode ? links.getNext(node) : firstNode;
-            lastNode = node == lastNode ? links.getPrevious(node) : lastNode;
-            links.remove(node, pledge.getRound());
+            removeNode(node);
             pledge.page.setLink(pledge.slot, PledgeLinks.NONE);
         }
+    }
+
+    final void removeNode(int node) {
+        firstNode = node == firstNode ? links.getNext(node) : firstNode;
+        lastNode = node == lastNode ? links.getPrevious(node) : lastNode;
+        links.remove(node);
     }
 }

@@ -6,14 +6,18 @@ import dev.troth.core.store.RowSource;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Everything that is committed or held firm on one resource for exactly one window. Its pledges are the firm ones. */
 final class Reservation extends PledgeList implements WindowMap.Value {
     /** What one round has committed. */
     record NamedRound(String roundId, long kw) {}
+
+    private static final String[] NO_IDS = {};
+    private static final long[] NO_KW = {};
 
     final Window window;
     long firmKw;
@@ -23,8 +27,13 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     /** Whether the next checkpoint writes this reservation's row. Maintained by {@link Holdings}. */
     boolean changed;
 
-    private final List<NamedRound> namedRounds = new ArrayList<>(0);
-    /** A Bloom filter of the ids in {@link #namedRounds}. Searching them costs a commitment about ten cache misses. */
+    // The named rounds. A capture shares both arrays, and the first is append-only.
+    private String[] namedIds = NO_IDS;
+    private long[] namedKw = NO_KW;
+    private int namedCount;
+    private boolean isNamedKwCaptured;
+
+    /** A Bloom filter of {@link #namedIds}. Searching them costs a commitment about ten cache misses. */
     private long namedFilter;
 
     Reservation(Window window, PledgeLinks links) {
@@ -46,26 +55,31 @@ final class Reservation extends PledgeList implements WindowMap.Value {
     void addCommitment(String roundId, long kw) {
         committedKw += kw;
         boolean mayBeNamed = (namedFilter & getFilterBit(roundId)) != 0;
-        for (int index = 0; mayBeNamed && index < namedRounds.size(); index++) {
-            NamedRound named = namedRounds.get(index);
-            if (named.roundId().equals(roundId)) {
-                namedRounds.set(index, new NamedRound(roundId, named.kw() + kw));
+        for (int index = 0; mayBeNamed && index < namedCount; index++) {
+            if (namedIds[index].equals(roundId)) {
+                if (isNamedKwCaptured) {
+                    namedKw = namedKw.clone();
+                    isNamedKwCaptured = false;
+                }
+                namedKw[index] += kw;
                 return;
             }
         }
-        if (namedRounds.size() < Holders.MAX_NAMED_ROUNDS) {
+        if (namedCount < Holders.MAX_NAMED_ROUNDS) {
             addNamedRound(roundId, kw);
         }
     }
 
     /** Returns the first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
     List<NamedRound> getNamedRounds() {
-        return namedRounds;
+        return IntStream.range(0, namedCount)
+                .mapToObj(index -> new NamedRound(namedIds[index], namedKw[index]))
+                .toList();
     }
 
     /** Adds the ids of the first few rounds that have committed or firm capacity. */
     void collectRoundIds(Set<String> roundIds) {
-        namedRounds.forEach(round -> roundIds.add(round.roundId()));
+        roundIds.addAll(Arrays.asList(namedIds).subList(0, namedCount));
         if (roundIds.size() < Holders.MAX_NAMED_ROUNDS) {
             streamPledges()
                     .limit(Holders.MAX_NAMED_ROUNDS)
@@ -79,22 +93,33 @@ final class Reservation extends PledgeList implements WindowMap.Value {
         if (committedKw == 0) {
             return output -> output.accept(Table.COMMITMENT.encodeDeletion(resourceId, endMillis, startMillis));
         }
-        CommitmentRow.Builder row = CommitmentRow.newBuilder()
-                .setResourceId(resourceId)
-                .setWindow(window)
-                .setCommittedKw(committedKw)
-                .setDeclinedKw(declinedKw);
-        List<NamedRound> rounds = List.copyOf(namedRounds);
+        long capturedKw = committedKw;
+        long capturedDeclinedKw = declinedKw;
+        String[] ids = namedIds;
+        long[] kw = namedKw;
+        int count = namedCount;
+        isNamedKwCaptured = true;
         return output -> {
-            row.clearRounds();
-            rounds.forEach(round -> row.addRounds(
-                    RoundCommitment.newBuilder().setRoundId(round.roundId()).setKw(round.kw())));
+            CommitmentRow.Builder row = CommitmentRow.newBuilder()
+                    .setResourceId(resourceId)
+                    .setWindow(window)
+                    .setCommittedKw(capturedKw)
+                    .setDeclinedKw(capturedDeclinedKw);
+            for (int index = 0; index < count; index++) {
+                row.addRounds(
+                        RoundCommitment.newBuilder().setRoundId(ids[index]).setKw(kw[index]));
+            }
             output.accept(Table.COMMITMENT.encodeRow(row.build(), resourceId, endMillis, startMillis));
         };
     }
 
     private void addNamedRound(String roundId, long kw) {
-        namedRounds.add(new NamedRound(roundId, kw));
+        if (namedCount == 0) {
+            namedIds = new String[Holders.MAX_NAMED_ROUNDS];
+            namedKw = new long[Holders.MAX_NAMED_ROUNDS];
+        }
+        namedIds[namedCount] = roundId;
+        namedKw[namedCount++] = kw;
         namedFilter |= getFilterBit(roundId);
     }
 

@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePages;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.Window;
@@ -23,6 +24,8 @@ final class RoundPledges extends PledgePages {
             ? Long.compare(first.deadlineMillis, second.deadlineMillis)
             : first.getId().compareTo(second.getId());
 
+    private static final Comparator<Grant> BY_RESOURCE = Comparator.comparingInt(grant -> grant.resource.getNumber());
+
     private final IntFunction<String> resourceIds;
     private final Window window;
     private final long deadlineMillis;
@@ -35,6 +38,7 @@ final class RoundPledges extends PledgePages {
     private int lastNumber;
     private int answeredCount;
     private int unfinishedCount;
+    private int liveCount;
 
     private long byteCount;
 
@@ -67,6 +71,7 @@ final class RoundPledges extends PledgePages {
     void indexPledges() {
         for (OwnPledge pledge : listPledges()) {
             unfinishedCount += pledge.isFinished() ? 0 : 1;
+            liveCount += pledge.isLive() ? 1 : 0;
             countBytes(pledge);
             if (pledge.isPending()) {
                 answeredCount--;
@@ -85,6 +90,7 @@ final class RoundPledges extends PledgePages {
     /** Accounts for a change to {@code pledge}. */
     void updatePledge(OwnPledge pledge, OwnPledge.Contribution before, OwnPledge.Contribution after) {
         unfinishedCount += (before.finished() ? 1 : 0) - (after.finished() ? 1 : 0);
+        liveCount += (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
         pledgedKw += after.countedKw() - before.countedKw();
         if (before.pending() && !after.pending()) {
             answeredCount++;
@@ -96,6 +102,12 @@ final class RoundPledges extends PledgePages {
                 pledge.page.set(pledge.slot, PledgeField.NUMBER, lastNumber);
             }
         }
+    }
+
+    /** Accounts for a live pledge that has finished. */
+    void finishPledge() {
+        unfinishedCount--;
+        liveCount--;
     }
 
     /** Call it once for each pledge, when its fields are set. */
@@ -165,13 +177,23 @@ final class RoundPledges extends PledgePages {
         grants.add(grant);
     }
 
-    /** Returns the round's grants by resource number. */
+    /** Returns the round's grants by resource number. The caller must not change the list. */
     List<Grant> listGrants() {
-        return grants == null
-                ? List.of()
-                : grants.stream()
-                        .sorted(Comparator.comparingInt(grant -> grant.resource.getNumber()))
-                        .toList();
+        if (grants == null) {
+            return List.of();
+        }
+        grants.sort(BY_RESOURCE);
+        return grants;
+    }
+
+    void prefetchGrants(Prefetcher prefetcher) {
+        if (grants != null) {
+            grants.forEach(grant -> prefetcher.touch(grant.getUndeclinedKw()));
+        }
+    }
+
+    boolean hasGrants() {
+        return grants != null;
     }
 
     /** The outcome ends all grants at once. */
@@ -219,7 +241,7 @@ final class RoundPledges extends PledgePages {
 
     /** Returns whether a pledge can still be committed. */
     boolean hasLivePledge() {
-        return linkCount > 0;
+        return liveCount > 0;
     }
 
     /** Returns whether no pledge awaits a further message from the home. */

@@ -12,7 +12,10 @@ import java.util.Arrays;
  * leaves the peaks of the others as they are. Results do not depend on what is cached.
  */
 final class UsageCache {
-    private static final int ENTRY_COUNT = 16;
+    private static final int MIN_ENTRY_COUNT = 16;
+    /** Enough for the quarter hours of a day. A miss reads every entry, unless all windows are aligned. */
+    private static final int MAX_ENTRY_COUNT = 128;
+
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     // The fields of an entry. An unused one has an empty window.
@@ -34,6 +37,11 @@ final class UsageCache {
     /** Allocated by the first addition. It would be a third of the memory of a resource that has no pledge. */
     private long[] entries = NO_ENTRIES;
 
+    /** Every window so far has this length, and starts a multiple of it after {@link #originMillis}; or else this is 0. */
+    private long alignedLengthMillis;
+
+    private long originMillis;
+
     /** Takes over {@code tree}. */
     UsageCache(UsageTree tree) {
         this.tree = tree;
@@ -41,7 +49,9 @@ final class UsageCache {
 
     void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
         if (entries.length == 0) {
-            entries = new long[ENTRY_COUNT * FIELD_COUNT];
+            entries = new long[MIN_ENTRY_COUNT * FIELD_COUNT];
+            alignedLengthMillis = Windows.getLengthMillis(window);
+            originMillis = window.getStartMillis();
         }
         int entry = loadEntry(window);
         entries[entry + ADDED_RESERVED_KW] += reservedKw;
@@ -73,6 +83,19 @@ final class UsageCache {
                 };
     }
 
+    /** Keeps the size in proportion to the resource's {@code windowCount}, for which its memory is charged. */
+    void resizeEntries(int windowCount) {
+        int entryCount = entries.length / FIELD_COUNT;
+        if (windowCount == 0 || (entryCount == MAX_ENTRY_COUNT && windowCount < MIN_ENTRY_COUNT)) {
+            releaseEntries();
+        } else if (entryCount == MIN_ENTRY_COUNT
+                && windowCount > MIN_ENTRY_COUNT + MIN_ENTRY_COUNT / 4
+                && alignedLengthMillis != 0) {
+            releaseEntries();
+            entries = new long[MAX_ENTRY_COUNT * FIELD_COUNT];
+        }
+    }
+
     /** Writes every entry back to the tree, and frees their memory. */
     void releaseEntries() {
         for (int entry = 0; entry < entries.length; entry += FIELD_COUNT) {
@@ -85,31 +108,45 @@ final class UsageCache {
         if (entries.length == 0) {
             return;
         }
-        int entry = Windows.getCacheSlot(window, ENTRY_COUNT) * FIELD_COUNT;
+        int entry = getEntryIndex(window);
         prefetcher.touch(entries[entry] + entries[entry + FIELD_COUNT - 1]);
     }
 
     /** Returns the index of the first field of the entry for {@code window}. */
     private int loadEntry(Window window) {
-        int entry = Windows.getCacheSlot(window, ENTRY_COUNT) * FIELD_COUNT;
+        int entry = getEntryIndex(window);
         if (entries[entry + START_MILLIS] != window.getStartMillis()
                 || entries[entry + END_MILLIS] != window.getEndMillis()) {
-            replaceEntry(entry, window);
+            return addEntry(window);
         }
         return entry;
     }
 
-    private void replaceEntry(int entry, Window window) {
-        for (int other = 0; other < entries.length; other += FIELD_COUNT) {
-            if (other == entry
-                    || (entries[other + START_MILLIS] < window.getEndMillis()
-                            && window.getStartMillis() < entries[other + END_MILLIS])) {
-                evictEntry(other);
-            }
+    private int getEntryIndex(Window window) {
+        return Windows.getCacheSlot(window, entries.length / FIELD_COUNT) * FIELD_COUNT;
+    }
+
+    private int addEntry(Window window) {
+        if (Windows.getLengthMillis(window) != alignedLengthMillis
+                || (window.getStartMillis() - originMillis) % alignedLengthMillis != 0) {
+            alignedLengthMillis = 0;
+            evictOverlapping(window);
         }
+        int entry = getEntryIndex(window);
+        evictEntry(entry);
         entries[entry + START_MILLIS] = window.getStartMillis();
         entries[entry + END_MILLIS] = window.getEndMillis();
         Arrays.fill(entries, entry + RESERVED_PEAK_KW, entry + FIELD_COUNT, UNKNOWN);
+        return entry;
+    }
+
+    private void evictOverlapping(Window window) {
+        for (int entry = 0; entry < entries.length; entry += FIELD_COUNT) {
+            if (entries[entry + START_MILLIS] < window.getEndMillis()
+                    && window.getStartMillis() < entries[entry + END_MILLIS]) {
+                evictEntry(entry);
+            }
+        }
     }
 
     private void evictEntry(int entry) {

@@ -24,7 +24,8 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
         Window getWindow();
     }
 
-    private static final int RECENT_COUNT = 16;
+    private static final int MIN_SLOT_COUNT = 16;
+    private static final int MAX_SLOT_COUNT = 1_024;
 
     private static final class Node<T> {
         final long startMillis;
@@ -66,8 +67,8 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
     }
 
     private final Function<Window, T> factory;
-    /** A direct-mapped cache of the tree. */
-    private final @Nullable Value[] recent = new Value[RECENT_COUNT];
+    /** A direct-mapped cache of the tree. It grows with the map, so that a day of consecutive windows fits. */
+    private @Nullable Value[] recent = new Value[MIN_SLOT_COUNT];
 
     private @Nullable Node<T> root;
     private int size;
@@ -82,7 +83,7 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
 
     @SuppressWarnings("unchecked") // Only values of type T are cached.
     T getOrCreate(Window window) {
-        int slot = Windows.getCacheSlot(window, RECENT_COUNT);
+        int slot = Windows.getCacheSlot(window, recent.length);
         Value cached = recent[slot];
         if (cached != null && Windows.isSame(cached.getWindow(), window)) {
             return (T) cached;
@@ -94,6 +95,10 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
             size++;
         }
         recent[slot] = value;
+        if (2 * size > recent.length && recent.length < MAX_SLOT_COUNT) {
+            recent = new Value[2 * recent.length];
+            forEach(each -> recent[Windows.getCacheSlot(each.getWindow(), recent.length)] = each);
+        }
         return value;
     }
 
@@ -112,7 +117,10 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
 
     void remove(Window window) {
         root = removeNode(root, window);
-        recent[Windows.getCacheSlot(window, RECENT_COUNT)] = null;
+        recent[Windows.getCacheSlot(window, recent.length)] = null;
+        if (size == 0 && recent.length > MIN_SLOT_COUNT) {
+            recent = new Value[MIN_SLOT_COUNT];
+        }
     }
 
     @Override
@@ -135,7 +143,7 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
     }
 
     void prefetch(Window window, Prefetcher prefetcher) {
-        Value value = recent[Windows.getCacheSlot(window, RECENT_COUNT)];
+        Value value = recent[Windows.getCacheSlot(window, recent.length)];
         prefetcher.touchReference(value == null ? null : value.getWindow());
     }
 

@@ -1,10 +1,12 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.escrow.EscrowPrefetcher;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.round.RoundPrefetching;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.SubmitPledgeRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +29,26 @@ final class InputPrefetcher {
         }
         @Nullable String[] homeRoundIds = new String[group.size()];
         @Nullable String[] participationIds = new String[group.size()];
+        List<String> outcomeIds = new ArrayList<>();
         String[] senders = new String[group.size()];
         String[] pledgeNames = new String[group.size()];
         for (int index = 0; index < group.size(); index++) {
             InboundMessage inbound = group.get(index).inbound();
             (InputPreparer.isAddressedToHome(inbound.message()) ? homeRoundIds : participationIds)[index] =
                     inbound.roundId();
+            if (inbound.message().hasOutcome()) {
+                outcomeIds.add(inbound.roundId());
+            }
             senders[index] = inbound.sender();
             pledgeNames[index] = inbound.message().getOffer().getName();
         }
         RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
-        actors.escrow
-                .getPrefetcher()
-                .prefetchAnswers(actors.participations.getTable().prefetchActors(participationIds, prefetcher));
+        EscrowPrefetcher escrow = actors.escrow.getPrefetcher();
+        escrow.prefetchAnswers(actors.participations.getTable().prefetchActors(participationIds, prefetcher));
+        if (!outcomeIds.isEmpty()) {
+            escrow.prefetchOutcomes(
+                    actors.participations.getTable().prefetchActors(outcomeIds.toArray(String[]::new), prefetcher));
+        }
     }
 
     void prefetchCommands(List<PreparedInput.CheckedCommand> group) {

@@ -5,17 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.proto.Window;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class UsageCacheTest {
     /** Most windows are consecutive ones of one length, which hit the cache; the rest overlap them and evict. */
     @Test
     void agreesWithAnUncachedTree() {
+        compareWithTree(UsageCacheTest::chooseWindow);
+    }
+
+    @Test
+    void agreesWithAnUncachedTreeWhileNearlyAllWindowsAreAligned() {
+        compareWithTree(random -> {
+            long startMillis = 10L * random.nextInt(300) + (random.nextInt(200) == 0 ? 5 : 0);
+            return Windows.create(startMillis, startMillis + 10);
+        });
+    }
+
+    private static void compareWithTree(Function<SplittableRandom, Window> windowSource) {
         SplittableRandom random = new SplittableRandom(1);
         UsageTree expected = new UsageTree();
         UsageCache cache = new UsageCache(new UsageTree());
         for (int step = 0; step < 50_000; step++) {
-            Window added = chooseWindow(random);
+            Window added = windowSource.apply(random);
             long reservedKw = random.nextInt(-1, 2);
             long precommittedKw = random.nextInt(-1, 2);
             long lockedKw = random.nextInt(-1, 2);
@@ -23,9 +36,11 @@ class UsageCacheTest {
             cache.add(added, reservedKw, precommittedKw, lockedKw);
             if (random.nextInt(100) == 0) {
                 cache.releaseEntries();
+            } else if (step % 50 == 0) {
+                cache.resizeEntries(step % 130);
             }
 
-            Window queried = chooseWindow(random);
+            Window queried = windowSource.apply(random);
             UsageLevel level = List.of(UsageLevel.values()).get(random.nextInt(UsageLevel.values().length));
             assertThat(cache.getPeakKw(queried, level))
                     .isEqualTo(expected.getPeakKw(queried.getStartMillis(), queried.getEndMillis(), level));

@@ -63,6 +63,9 @@ public record PledgeField(int word, int shift, int width) {
     /** The pledge's node in its list of live pledges. It differs between replicas, and is not stored. */
     public static final PledgeField LINK = new PledgeField(STORED_WORD_COUNT, 0, 31);
 
+    /** A cache of what checking an outcome needs of the pledge's condition, or 0. It is not stored. */
+    public static final PledgeField CONDITION_HINT = new PledgeField(STORED_WORD_COUNT, 31, 32);
+
     long read(long bits) {
         return (bits >>> shift) & getMask();
     }

@@ -118,17 +118,21 @@ public final class PledgePage {
 
     public void set(int slot, PledgeField field, long value) {
         prepareChange(slot);
-        int index = slot * PledgeField.WORD_COUNT + field.word();
-        words[index] = field.write(words[index], value);
+        setUnstored(slot, field, value);
     }
 
     public int getLink(int slot) {
         return (int) get(slot, PledgeField.LINK);
     }
 
-    /** No capture reads the link, so this is not a change. */
     public void setLink(int slot, int link) {
-        words[slot * PledgeField.WORD_COUNT + PledgeField.LINK.word()] = link;
+        setUnstored(slot, PledgeField.LINK, link);
+    }
+
+    /** No capture reads {@code field}, so this is not a change. */
+    public void setUnstored(int slot, PledgeField field, long value) {
+        int index = slot * PledgeField.WORD_COUNT + field.word();
+        words[index] = field.write(words[index], value);
     }
 
     public PledgeDetails getDetails(int slot) {
