@@ -34,6 +34,19 @@ public final class Identifiers {
         return isValidName(name, 0, name.length());
     }
 
+    /** As {@link #isValidName(String)}, for the UTF-8 from {@code start} to {@code end}. */
+    public static boolean isValidName(byte[] bytes, int start, int end) {
+        if (end <= start || end - start > MAX_NAME_LENGTH) {
+            return false;
+        }
+        for (int index = start; index < end; index++) {
+            if (bytes[index] < 0 || !IS_NAME_CHARACTER[bytes[index]]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public static boolean isValidId(String id) {
         int separator = id.indexOf(':');
         return separator >= 0 && isValidName(id, 0, separator) && isValidName(id, separator + 1, id.length());

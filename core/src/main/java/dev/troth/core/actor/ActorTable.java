@@ -163,8 +163,9 @@ public final class ActorTable<T extends Actor> {
         return actor;
     }
 
+    /** Never reads the store, and therefore may miss a retired actor. */
     @SuppressWarnings("unchecked") // Only actors of type T are stored.
-    private @Nullable T findResident(String id) {
+    public @Nullable T findResident(String id) {
         int slotIndex = getSlotIndex(id);
         Actor cached = slots[slotIndex];
         if (cached != null && cached.getId().equals(id)) {

@@ -79,7 +79,7 @@ public final class EventLog {
             endRun();
             runActor = actor;
             runMark = output.beginMessage(EventRuns.RUNS_FIELD_NUMBER);
-            output.writeString(EventRun.ACTOR_ID_FIELD_NUMBER, actor.getId());
+            output.writeIdentifier(EventRun.ACTOR_ID_FIELD_NUMBER, actor.getId());
             output.writeLong(EventRun.FIRST_SEQUENCE_FIELD_NUMBER, actor.lastSequence);
             output.writeLong(EventRun.PREVIOUS_HEIGHT_FIELD_NUMBER, actor.lastHeight);
             actor.lastHeight = height;

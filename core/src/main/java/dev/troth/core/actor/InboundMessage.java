@@ -8,7 +8,12 @@ import dev.troth.proto.StreamMessage;
  *
  * @param roundId empty for a stream control message
  */
-public record InboundMessage(String sender, long sequence, String roundId, StreamMessage message) {
+public record InboundMessage(String sender, long sequence, String roundId, StreamMessage message) implements Inbound {
+    @Override
+    public boolean isOffer() {
+        return message.hasOffer();
+    }
+
     /** Returns the location without its height, which is that of the event that refers to it. */
     public MessageLocation getLocation() {
         return MessageLocation.newBuilder()

@@ -18,9 +18,13 @@ public final class OfferMemory {
     private OfferMemory() {}
 
     public static int computeCharge(Offer offer) {
+        return computePlainCharge(offer.getSerializedSize()) + computeConditionCharge(offer.getTerms());
+    }
+
+    /** Returns the charge for an offer of {@code offerSize} bytes that has no condition. */
+    public static int computePlainCharge(int offerSize) {
         // The array that holds the offers doubles when it grows.
-        int plainBytes = PLEDGE_BYTES + 2 * offer.getSerializedSize();
-        return plainBytes + computeConditionCharge(offer.getTerms());
+        return PLEDGE_BYTES + 2 * offerSize;
     }
 
     /**

@@ -26,8 +26,8 @@ public final class EscrowEventCodec {
 
     /** Omits the facts of the round unless {@code rules} have them. */
     public static void writeNewPledge(WireWriter output, NewPledge event, Rules rules) {
-        output.writeString(EscrowEvent.ROUND_ID_FIELD_NUMBER, event.roundId());
-        output.writeString(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.name());
+        output.writeIdentifier(EscrowEvent.ROUND_ID_FIELD_NUMBER, event.roundId());
+        output.writeIdentifier(EscrowEvent.PLEDGE_NAME_FIELD_NUMBER, event.name());
         int mark = output.beginMessage(EscrowEvent.RECORDED_FIELD_NUMBER);
         PledgeTermsCodec.writeTerms(output, PledgeRecorded.TERMS_FIELD_NUMBER, event.terms());
         output.writeString(PledgeRecorded.SUBJECT_FIELD_NUMBER, event.subject());

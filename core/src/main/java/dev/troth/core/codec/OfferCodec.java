@@ -1,6 +1,5 @@
 package dev.troth.core.codec;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.Offer;
@@ -13,13 +12,13 @@ public final class OfferCodec {
 
     /** The {@code product} and the {@code zone} are the resource's. An empty {@code termsHash} is omitted. */
     public static void writeOffer(
-            WireWriter output, String roundName, NewPledge pledge, String product, String zone, ByteString termsHash) {
-        output.writeString(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
+            WireWriter output, String homeId, NewPledge pledge, String product, String zone, byte[] termsHash) {
+        output.writeIdentifier(StreamMessage.ROUND_NAME_FIELD_NUMBER, pledge.roundId(), homeId.length() + 1);
         int mark = output.beginMessage(StreamMessage.OFFER_FIELD_NUMBER);
         writeFields(output, pledge.name(), pledge.terms(), product, zone);
         output.endMessage(mark);
-        if (!termsHash.isEmpty()) {
-            output.writeBytes(StreamMessage.TERMS_HASH_FIELD_NUMBER, termsHash);
+        if (termsHash.length > 0) {
+            output.writeBytes(StreamMessage.TERMS_HASH_FIELD_NUMBER, termsHash, 0, termsHash.length);
         }
     }
 
@@ -29,9 +28,9 @@ public final class OfferCodec {
     }
 
     private static void writeFields(WireWriter output, String name, PledgeTerms terms, String product, String zone) {
-        output.writeString(Offer.NAME_FIELD_NUMBER, name);
+        output.writeIdentifier(Offer.NAME_FIELD_NUMBER, name);
         PledgeTermsCodec.writeTerms(output, Offer.TERMS_FIELD_NUMBER, terms);
-        output.writeString(Offer.PRODUCT_FIELD_NUMBER, product);
-        output.writeString(Offer.ZONE_FIELD_NUMBER, zone);
+        output.writeIdentifier(Offer.PRODUCT_FIELD_NUMBER, product);
+        output.writeIdentifier(Offer.ZONE_FIELD_NUMBER, zone);
     }
 }

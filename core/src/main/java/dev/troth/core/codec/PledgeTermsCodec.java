@@ -27,7 +27,7 @@ public final class PledgeTermsCodec {
             return;
         }
         int mark = output.beginMessage(fieldNumber);
-        output.writeString(PledgeTerms.RESOURCE_FIELD_NUMBER, terms.getResource());
+        output.writeIdentifier(PledgeTerms.RESOURCE_FIELD_NUMBER, terms.getResource());
         output.writeLong(PledgeTerms.KW_FIELD_NUMBER, terms.getKw());
         output.writeLong(PledgeTerms.ESCROW_FIELD_NUMBER, terms.getEscrowValue());
         output.endMessage(mark);

@@ -4,6 +4,7 @@ import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.codec.EscrowEventCodec;
 import dev.troth.core.escrow.event.NewPledge;
@@ -165,6 +166,10 @@ final class EscrowRecorder {
                 && mayHaveLostDependents(round, changes.getFirst().pledge())) {
             declinedRounds.add(round);
         }
+    }
+
+    void recordAcceptance(Participation round, OwnPledge pledge, PlainPledgeMessage answer) {
+        recordEvent(round, pledge, new PledgeEvent.Answered(answer.sequence(), answer.number(), null));
     }
 
     /** Records the changes of the passes that are due, and sends the votes and reports that were not sent yet. */

@@ -17,7 +17,7 @@ record NameBinding(String roundId, int index, @Nullable PledgeRefused refused) {
 
     /** Writes the fields of a {@link PledgeNameRow}. */
     void writeRow(WireWriter output) {
-        output.writeString(PledgeNameRow.ROUND_ID_FIELD_NUMBER, roundId);
+        output.writeIdentifier(PledgeNameRow.ROUND_ID_FIELD_NUMBER, roundId);
         if (refused == null) {
             output.writePresentLong(PledgeNameRow.INDEX_FIELD_NUMBER, index);
         } else {

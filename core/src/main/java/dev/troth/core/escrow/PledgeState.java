@@ -4,6 +4,7 @@ import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.codec.PledgeTermsCodec;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
@@ -60,6 +61,16 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
                 && terms.getEscrow() == getEscrow()
                 && terms.getResource().equals(getResourceId())
                 && PledgeTermsCodec.encodeOptions(terms).equals(page.getOptions(slot));
+    }
+
+    /** Requires a pledge of a round that has not retired. */
+    final boolean hasNameAndTerms(PlainPledgeMessage message) {
+        return message.kw() == getKw()
+                && message.isShared() == isShared()
+                && message.hasResource(getResourceId())
+                && page.hasName(slot, message.bytes(), message.getNameStart(), message.getNameLength())
+                && page.hasOptions(
+                        slot, message.bytes(), message.optionsStart(), message.termsEnd() - message.optionsStart());
     }
 
     final int getResourceNumber() {

@@ -55,6 +55,9 @@ final class RetiredRowBudget {
      */
     @Nullable
     ApiError chargeCommand(Caller caller, Command command, String roundId, Map<String, PledgeNameRow> storedNames) {
+        if (getTargetName(command).isEmpty() && rounds.isLive(roundId)) {
+            return null;
+        }
         List<Row> rows = listRows(command, roundId, storedNames);
         // A decline reports that a plant has tripped, so it never waits.
         boolean mayWait = command.getRespondToEffect().getResponse() != EffectResponse.EFFECT_RESPONSE_DECLINED;

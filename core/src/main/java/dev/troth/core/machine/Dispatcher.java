@@ -5,8 +5,10 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 
+import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Prefetcher;
@@ -61,10 +63,10 @@ final class Dispatcher {
             for (int index = 0; index < delivery.messages().size(); index++) {
                 prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
                 PreparedInput.Message message = delivery.messages().get(index);
-                if (message.defect() == null) {
-                    deliverMessage(message.inbound());
+                if (message.defect() != null && message.inbound() instanceof InboundMessage parsed) {
+                    rejectMessage(parsed, message.defect());
                 } else {
-                    rejectMessage(message.inbound(), message.defect());
+                    deliverMessage(message.inbound());
                 }
             }
         }
@@ -124,7 +126,7 @@ final class Dispatcher {
     /** Returns whether there was a message. */
     boolean deliverLocalMessages() {
         boolean delivered = false;
-        InboundMessage inbound;
+        Inbound inbound;
         while ((inbound = actors.streams.pollLocalMessage()) != null) {
             deliverMessage(inbound);
             delivered = true;
@@ -139,7 +141,20 @@ final class Dispatcher {
         } while (deliverLocalMessages());
     }
 
-    private void deliverMessage(InboundMessage inbound) {
+    private void deliverMessage(Inbound inbound) {
+        switch (inbound) {
+            case InboundMessage parsed -> deliverParsedMessage(parsed);
+            case PlainPledgeMessage plain -> {
+                if (!(plain.isOffer()
+                        ? actors.rounds.tryAcceptOffer(plain)
+                        : actors.escrow.tryApplyAcceptance(plain))) {
+                    deliverParsedMessage(plain.parseMessage());
+                }
+            }
+        }
+    }
+
+    private void deliverParsedMessage(InboundMessage inbound) {
         StreamMessage message = inbound.message();
         try {
             if (InputPreparer.isAddressedToHome(message)) {

@@ -1,6 +1,8 @@
 package dev.troth.core.machine;
 
+import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.escrow.EscrowPrefetcher;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.round.RoundPrefetching;
@@ -31,18 +33,23 @@ final class InputPrefetcher {
         @Nullable String[] participationIds = new String[group.size()];
         List<String> outcomeIds = new ArrayList<>();
         String[] senders = new String[group.size()];
-        String[] pledgeNames = new String[group.size()];
+        int[] nameHashes = new int[group.size()];
         for (int index = 0; index < group.size(); index++) {
-            InboundMessage inbound = group.get(index).inbound();
-            (InputPreparer.isAddressedToHome(inbound.message()) ? homeRoundIds : participationIds)[index] =
-                    inbound.roundId();
-            if (inbound.message().hasOutcome()) {
-                outcomeIds.add(inbound.roundId());
+            Inbound inbound = group.get(index).inbound();
+            boolean isToHome = inbound.isOffer();
+            if (inbound instanceof PlainPledgeMessage plain) {
+                nameHashes[index] = plain.nameHash();
+            } else if (inbound instanceof InboundMessage parsed) {
+                nameHashes[index] = parsed.message().getOffer().getName().hashCode();
+                isToHome = InputPreparer.isAddressedToHome(parsed.message());
+                if (parsed.message().hasOutcome()) {
+                    outcomeIds.add(inbound.roundId());
+                }
             }
+            (isToHome ? homeRoundIds : participationIds)[index] = inbound.roundId();
             senders[index] = inbound.sender();
-            pledgeNames[index] = inbound.message().getOffer().getName();
         }
-        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
+        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, nameHashes, prefetcher);
         EscrowPrefetcher escrow = actors.escrow.getPrefetcher();
         escrow.prefetchAnswers(actors.participations.getTable().prefetchActors(participationIds, prefetcher));
         if (!outcomeIds.isEmpty()) {
@@ -65,7 +72,7 @@ final class InputPrefetcher {
                 actors.participations.getTable().prefetchActors(roundIds, prefetcher);
         @Nullable String[] homeRoundIds = new String[requests.size()];
         String[] senders = new String[requests.size()];
-        String[] pledgeNames = new String[requests.size()];
+        int[] nameHashes = new int[requests.size()];
         for (int index = 0; index < requests.size(); index++) {
             Participation participation = participations.get(index);
             if (participation != null) {
@@ -73,9 +80,9 @@ final class InputPrefetcher {
                 homeRoundIds[index] = participation.getHomeId().equals(actors.organizationId) ? roundIds[index] : null;
             }
             senders[index] = actors.organizationId;
-            pledgeNames[index] = requests.get(index).getName();
+            nameHashes[index] = requests.get(index).getName().hashCode();
         }
-        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, pledgeNames, prefetcher);
+        RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, nameHashes, prefetcher);
         actors.escrow.getPrefetcher().prefetchSubmissions(requests, participations);
     }
 }

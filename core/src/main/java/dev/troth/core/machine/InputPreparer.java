@@ -5,8 +5,11 @@ import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.PlainPledgeScanner;
 import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WireSchema;
 import dev.troth.core.state.Table;
@@ -39,12 +42,16 @@ final class InputPreparer {
 
     private final String organizationId;
     private final WireSchema schema;
+    /** Null if the rules know no {@code terms_hash}, which each plain message has. */
+    private final @Nullable PlainPledgeScanner scanner;
+
     private final List<String> pledgeNames = new ArrayList<>();
     private final List<String> newRoundIds = new ArrayList<>();
 
     private InputPreparer(String organizationId, Rules rules) {
         this.schema = SCHEMAS.apply(rules);
         this.organizationId = organizationId;
+        scanner = rules.has(Feature.CERTIFIED_TERMS) ? new PlainPledgeScanner(organizationId) : null;
     }
 
     static PreparedInput prepare(
@@ -119,9 +126,15 @@ final class InputPreparer {
         String sender = delivery.sender().intern();
         boolean needsAcknowledgement = false;
         for (int index = 0; index < delivery.messages().size(); index++) {
-            PreparedInput.Message message =
-                    prepareMessage(sender, delivery.firstSequence() + index, delivery.messages(), index);
-            needsAcknowledgement |= message.inbound().message().getControl() != STREAM_CONTROL_ACKNOWLEDGE;
+            long sequence = delivery.firstSequence() + index;
+            Inbound plain =
+                    scanner == null ? null : scanner.scanMessage(sender, sequence, null, delivery.messages(), index);
+            PreparedInput.Message message = plain != null
+                    ? new PreparedInput.Message(plain, null)
+                    : prepareMessage(sender, sequence, delivery.messages(), index);
+            needsAcknowledgement |= !(message.inbound() instanceof InboundMessage parsed
+                    && parsed.message().getControl() == STREAM_CONTROL_ACKNOWLEDGE);
+            cacheHashCode(message.inbound().roundId());
             messages.add(message);
         }
         return new PreparedInput.Messages(delivery, messages, needsAcknowledgement);
@@ -146,7 +159,6 @@ final class InputPreparer {
         if (defect == null && message.hasAnnounce()) {
             newRoundIds.add(roundId);
         }
-        cacheHashCode(roundId);
         cacheHashCode(message.getOffer().getName());
         return new PreparedInput.Message(inbound, defect);
     }

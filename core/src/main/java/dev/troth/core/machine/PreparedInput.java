@@ -1,6 +1,6 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.Inbound;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.stream.Delivery;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A block's inputs, parsed, validated and in canonical form, with the stored rows that they refer to. Immutable. */
 public final class PreparedInput {
     /** @param defect why the message is invalid whatever the state, or null */
-    record Message(InboundMessage inbound, @Nullable String defect) {}
+    record Message(Inbound inbound, @Nullable String defect) {}
 
     /** @param needsAcknowledgement false if the delivery holds only acknowledgements */
     record Messages(Delivery delivery, List<Message> messages, boolean needsAcknowledgement) {}
@@ -59,7 +59,7 @@ public final class PreparedInput {
         long count = 0;
         for (Messages delivery : deliveries) {
             for (Message message : delivery.messages()) {
-                count += message.inbound().message().hasOffer() ? 1 : 0;
+                count += message.inbound().isOffer() ? 1 : 0;
             }
         }
         for (Commands batch : batches) {

@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
 import dev.troth.core.actor.EffectResponses;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
@@ -105,10 +106,19 @@ public final class AcceptedPledges implements ClosingPledges {
 
     /** Requires a validated offer whose name is new for its owner. Returns the pledge's index. */
     int addOffer(int ownerIndex, Offer offer) {
+        getPartialChunk().addOffer(ownerIndex, offer, product);
+        return indexAddedOffer(ownerIndex, offer.getName().hashCode(), offer.getSerializedSize());
+    }
+
+    int addOffer(int ownerIndex, PlainPledgeMessage offer) {
+        getPartialChunk().addOffer(ownerIndex, offer, product);
+        return indexAddedOffer(ownerIndex, offer.nameHash(), offer.getBodySize());
+    }
+
+    private int indexAddedOffer(int ownerIndex, int nameHash, int offerSize) {
         PledgeIndex names = getNameIndex();
         PledgeChunk chunk = getPartialChunk();
-        chunk.addOffer(ownerIndex, offer, product);
-        offerBytes += offer.getSerializedSize();
+        offerBytes += offerSize;
         if (chunk.size() == CAPACITY) {
             int chunkIndex = size / CAPACITY;
             if (chunkIndex == fullChunks.length) {
@@ -119,13 +129,17 @@ public final class AcceptedPledges implements ClosingPledges {
             partialChunk = null;
         }
         int index = size++;
-        names.add(audience.getOrganizationId(ownerIndex), offer.getName());
+        names.add(audience.getOrganizationId(ownerIndex), nameHash);
         return index;
     }
 
     /** Returns the pledge's index, or {@link #ABSENT}. */
     int findIndex(String organizationId, String name) {
-        return getNameIndex().find(organizationId, name);
+        return getNameIndex().find(organizationId, name.hashCode(), () -> name);
+    }
+
+    int findIndex(PlainPledgeMessage offer) {
+        return getNameIndex().find(offer.sender(), offer.nameHash(), offer::decodeName);
     }
 
     void dropNameIndex() {
@@ -139,9 +153,9 @@ public final class AcceptedPledges implements ClosingPledges {
     }
 
     /** Prefetches what {@link #findIndex} and {@link #addOffer} access. */
-    void prefetchOffer(String organizationId, String name, Prefetcher prefetcher) {
+    void prefetchOffer(String organizationId, int nameHash, Prefetcher prefetcher) {
         if (nameIndex != null) {
-            nameIndex.prefetch(organizationId, name, prefetcher);
+            nameIndex.prefetch(organizationId, nameHash, prefetcher);
         }
         if (partialChunk != null) {
             partialChunk.prefetchEnd(prefetcher);
@@ -362,7 +376,7 @@ public final class AcceptedPledges implements ClosingPledges {
             nameIndex = new PledgeIndex(index ->
                     Identifiers.join(getOwnerId(index), parseOffer(index).getName()));
             for (int index = 0; index < size; index++) {
-                nameIndex.add(getOwnerId(index), parseOffer(index).getName());
+                nameIndex.add(getOwnerId(index), parseOffer(index).getName().hashCode());
             }
         }
         return nameIndex;

@@ -4,6 +4,7 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.actor.WireReader;
 import dev.troth.core.codec.OfferCodec;
 import dev.troth.core.state.Prefetcher;
@@ -131,10 +132,22 @@ final class PledgeChunk {
     void addOffer(int ownerIndex, Offer offer, String roundProduct) {
         var output = new WireWriter(offers, offerBytes);
         OfferCodec.writeFields(output, offer);
+        setOffers(output);
+        addEntry(ownerIndex, offer, output.getSize() - offerBytes, roundProduct);
+    }
+
+    void addOffer(int ownerIndex, PlainPledgeMessage offer, String roundProduct) {
+        var output = new WireWriter(offers, offerBytes);
+        output.writeRawBytes(offer.bytes(), offer.bodyStart(), offer.getBodySize());
+        setOffers(output);
+        int flags = (offer.isShared() ? SHARED : 0) | (offer.hasProduct(roundProduct) ? COUNTED : 0);
+        addEntry(ownerIndex, offer.kw(), flags, offer.getBodySize());
+    }
+
+    private void setOffers(WireWriter output) {
         if (output.getBuffer().length != offers.length) { // Storing the same reference would still mark a card.
             offers = output.getBuffer();
         }
-        addEntry(ownerIndex, offer, output.getSize() - offerBytes, roundProduct);
     }
 
     /** Prefetches what {@link #addOffer} writes. */
@@ -182,10 +195,14 @@ final class PledgeChunk {
         int flags = (terms.getEscrow() == ESCROW_SHARED ? SHARED : 0)
                 | (offer.getProduct().equals(roundProduct) ? COUNTED : 0)
                 | (terms.hasCondition() ? CONDITIONAL : 0);
+        addEntry(ownerIndex, Math.toIntExact(terms.getKw()), flags, offerSize);
+    }
+
+    private void addEntry(int ownerIndex, int kw, int flags, int offerSize) {
         int entryStart = size++ * ENTRY_LENGTH;
         offerBytes += offerSize;
         entries[entryStart + OFFER_END] = offerBytes;
-        entries[entryStart + KW] = Math.toIntExact(terms.getKw());
+        entries[entryStart + KW] = kw;
         entries[entryStart + OWNER_AND_FLAGS] = (ownerIndex << FLAG_BIT_COUNT) | flags;
     }
 

@@ -5,6 +5,7 @@ import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,24 +41,24 @@ final class PledgeIndex {
         return size;
     }
 
-    /** Returns the pledge's index, or {@link #ABSENT}. */
-    int find(String organizationId, String name) {
-        int hash = computeHash(organizationId, name);
+    /** Returns the pledge's index, or {@link #ABSENT}. {@code nameHash} is the hash code of {@code name}, which is rarely read. */
+    int find(String organizationId, int nameHash, Supplier<String> name) {
+        int hash = computeHash(organizationId, nameHash);
         for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
             long slot = slots[getPosition(hash, probe)];
             if (slot == EMPTY) {
                 break;
             }
             if (getHash(slot) == hash
-                    && idByIndex.apply(getIndex(slot)).equals(Identifiers.join(organizationId, name))) {
+                    && idByIndex.apply(getIndex(slot)).equals(Identifiers.join(organizationId, name.get()))) {
                 return getIndex(slot);
             }
         }
-        return overflow == null ? ABSENT : overflow.getOrDefault(Identifiers.join(organizationId, name), ABSENT);
+        return overflow == null ? ABSENT : overflow.getOrDefault(Identifiers.join(organizationId, name.get()), ABSENT);
     }
 
     /** Adds the pledge whose index is the number of earlier calls. Requires that its id is absent. */
-    void add(String organizationId, String name) {
+    void add(String organizationId, int nameHash) {
         if (2 * ++size > slots.length) {
             long[] previous = slots;
             slots = new long[2 * previous.length];
@@ -68,11 +69,11 @@ final class PledgeIndex {
                 }
             }
         }
-        insertSlot(((long) computeHash(organizationId, name) << Integer.SIZE) | size);
+        insertSlot(((long) computeHash(organizationId, nameHash) << Integer.SIZE) | size);
     }
 
-    void prefetch(String organizationId, String name, Prefetcher prefetcher) {
-        prefetcher.touch(slots[getPosition(computeHash(organizationId, name), 0)]);
+    void prefetch(String organizationId, int nameHash, Prefetcher prefetcher) {
+        prefetcher.touch(slots[getPosition(computeHash(organizationId, nameHash), 0)]);
     }
 
     private void insertSlot(long slot) {
@@ -95,8 +96,8 @@ final class PledgeIndex {
         return ((hash >>> Integer.numberOfLeadingZeros(mask)) + probe) & mask;
     }
 
-    private static int computeHash(String organizationId, String name) {
-        return (organizationId.hashCode() * GOLDEN_RATIO + name.hashCode()) * GOLDEN_RATIO;
+    private static int computeHash(String organizationId, int nameHash) {
+        return (organizationId.hashCode() * GOLDEN_RATIO + nameHash) * GOLDEN_RATIO;
     }
 
     private static int getHash(long slot) {

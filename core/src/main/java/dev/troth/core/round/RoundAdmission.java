@@ -5,6 +5,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.FlowWindows;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.actor.RoundBudget;
 import dev.troth.core.actor.Streams;
@@ -130,12 +131,27 @@ public final class RoundAdmission {
             if (!tryReserveMemory(round, ownerId, charge)) {
                 return false;
             }
-            // The owner's window does not count the claim, so it affects only the admission of later offers.
-            boolean hasClaim = round.getRules().has(Feature.GRANT_CLOSING)
-                    && offer.getTerms().getEscrow() == Escrow.ESCROW_SHARED;
-            offerBudget.charge(round, ownerId, charge + (hasClaim ? CLAIM_BYTES : 0));
+            chargeOffer(round, ownerId, charge, offer.getTerms().getEscrow() == Escrow.ESCROW_SHARED);
         }
         return true;
+    }
+
+    /** As above, but returns false for an offer that only flow control could admit. It reads no stream. */
+    boolean tryChargeOffer(RoundActor round, PlainPledgeMessage offer) {
+        if (log.getRules().has(Feature.OFFER_BUDGET)) {
+            int charge = OfferMemory.computePlainCharge(offer.getBodySize());
+            if (!offerBudget.canAdmit(round, offer.sender(), charge) || getOfferHeadroomBytes(offer.sender()) <= 0) {
+                return false;
+            }
+            chargeOffer(round, offer.sender(), charge, offer.isShared());
+        }
+        return true;
+    }
+
+    private void chargeOffer(RoundActor round, String ownerId, int charge, boolean isShared) {
+        // The owner's window does not count the claim, so it affects only the admission of later offers.
+        boolean hasClaim = isShared && round.getRules().has(Feature.GRANT_CLOSING);
+        offerBudget.charge(round, ownerId, charge + (hasClaim ? CLAIM_BYTES : 0));
     }
 
     /** Returns whether {@code ownerId} has a pledge in a round that has not settled. */

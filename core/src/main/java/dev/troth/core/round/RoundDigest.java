@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
@@ -12,43 +13,49 @@ import org.jspecify.annotations.Nullable;
 
 /** The hashes of a round's terms and events, which its participants certify. Each is empty if the round's rules lack it. */
 final class RoundDigest {
-    private final ByteString termsHash;
-    private final byte @Nullable [] logHash;
+    /** The hash of the log, and then that of the terms. An offer reads both, so they share an array. */
+    private final byte @Nullable [] hashes;
 
     RoundDigest(RoundRow row, Rules rules) {
-        if (rules.has(Feature.CERTIFIED_TERMS)) {
-            termsHash = RoundHashes.hashTerms(row.getRoundId(), row.getTerms());
-            logHash = (row.getLogHash().isEmpty() ? Hashes.ZERO : row.getLogHash()).toByteArray();
-        } else {
-            termsHash = ByteString.EMPTY;
-            logHash = null;
-        }
+        hashes = rules.has(Feature.CERTIFIED_TERMS)
+                ? (row.getLogHash().isEmpty() ? Hashes.ZERO : row.getLogHash())
+                        .concat(RoundHashes.hashTerms(row.getRoundId(), row.getTerms()))
+                        .toByteArray()
+                : null;
     }
 
     /** Takes the serialized event at the start of {@code event}. */
     void addEvent(long timeMillis, byte[] event, int eventSize) {
-        if (logHash != null) {
-            RoundHashes.extendLog(logHash, timeMillis, event, eventSize);
+        if (hashes != null) {
+            RoundHashes.extendLog(hashes, timeMillis, event, eventSize);
         }
+    }
+
+    void prefetchHeader(Prefetcher prefetcher) {
+        prefetcher.touchReference(hashes);
     }
 
     /** Prefetches what accepting an offer reads. */
     void prefetchHashes(Prefetcher prefetcher) {
-        if (logHash != null) {
-            prefetcher.touch(logHash[0] + termsHash.byteAt(0));
+        if (hashes != null) {
+            prefetcher.touch(hashes[hashes.length - 1]);
         }
     }
 
+    boolean hasTermsOf(PlainPledgeMessage offer) {
+        return hashes != null && offer.hasTermsHash(hashes, Hashes.SIZE);
+    }
+
     ByteString getTermsHash() {
-        return termsHash;
+        return hashes == null ? ByteString.EMPTY : ByteString.copyFrom(hashes, Hashes.SIZE, Hashes.SIZE);
     }
 
     ByteString getLogHash() {
-        return logHash == null ? ByteString.EMPTY : ByteString.copyFrom(logHash);
+        return hashes == null ? ByteString.EMPTY : ByteString.copyFrom(hashes, 0, Hashes.SIZE);
     }
 
     /** Requires that the decision is the last event. */
     ByteString hashOutcome(OutcomeSummary summary) {
-        return logHash == null ? ByteString.EMPTY : RoundHashes.hashOutcome(termsHash, summary, getLogHash());
+        return hashes == null ? ByteString.EMPTY : RoundHashes.hashOutcome(getTermsHash(), summary, getLogHash());
     }
 }

@@ -14,13 +14,13 @@ public final class RoundPrefetching {
      *
      * @param roundIds an element may be null, or name no round
      * @param senders parallel to {@code roundIds}
-     * @param pledgeNames parallel to {@code roundIds}; empty for another message than an offer
+     * @param nameHashes parallel to {@code roundIds}: the hash code of the offered pledge's name, or 0
      */
     public static void prefetchMessages(
             ActorTable<RoundActor> rounds,
             @Nullable String[] roundIds,
             String[] senders,
-            String[] pledgeNames,
+            int[] nameHashes,
             Prefetcher prefetcher) {
         List<@Nullable RoundActor> found = rounds.prefetchActors(roundIds, prefetcher);
         @Nullable AcceptedPledges[] pledges = new AcceptedPledges[roundIds.length];
@@ -31,7 +31,7 @@ public final class RoundPrefetching {
                 prefetcher.touch(round.getPledges().size());
                 prefetcher.touch(round.getDeadlineMillis());
                 prefetcher.touchReference(round.getAudience());
-                prefetcher.touchReference(round.getDigest().getTermsHash());
+                round.getDigest().prefetchHeader(prefetcher);
                 prefetcher.touch(round.getCharges().getTotalBytes());
             }
         }
@@ -45,7 +45,7 @@ public final class RoundPrefetching {
         for (int index = 0; index < pledges.length; index++) {
             AcceptedPledges roundPledges = pledges[index];
             if (roundPledges != null) {
-                roundPledges.prefetchOffer(senders[index], pledgeNames[index], prefetcher);
+                roundPledges.prefetchOffer(senders[index], nameHashes[index], prefetcher);
             }
         }
     }

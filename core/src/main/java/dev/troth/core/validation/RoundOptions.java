@@ -39,6 +39,11 @@ public final class RoundOptions {
         return problem == null ? null : ApiErrors.create(ERROR_CODE_INVALID_ARGUMENT, problem);
     }
 
+    /** Returns false if {@link #checkPledge} admits every pledge without {@code standby}. */
+    public static boolean restrictsPledges(RoundTerms round) {
+        return round.hasMaxPricePerMwh() || round.getMaxKw() != 0 || round.getZonesCount() > 0;
+    }
+
     private static @Nullable String findProblem(
             RoundTerms round, Rules rules, PledgeTerms pledge, String product, String zone) {
         if (pledge.getStandby() && !rules.has(Feature.CONTINGENCIES)) {

@@ -52,27 +52,25 @@ public final class WireWriter {
 
     /** Writes a string field, unless it is empty. */
     public void writeString(int field, String value) {
-        int length = value.length();
-        if (length == 0) {
-            return;
-        }
-        // Identifiers are ASCII, and are copied without the temporary array of String.getBytes.
-        int fieldStart = size;
-        writeLength(field, length);
-        byte[] output = buffer;
-        int offset = size;
-        int allBits = 0;
-        for (int index = 0; index < length; index++) {
-            char character = value.charAt(index);
-            allBits |= character;
-            output[offset + index] = (byte) character;
-        }
-        if (allBits < 0x80) {
-            size += length;
-        } else {
-            size = fieldStart;
+        if (!value.isEmpty()) {
             byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
             writeBytes(field, encoded, 0, encoded.length);
+        }
+    }
+
+    /** As {@link #writeString}, without a temporary array. Requires a valid name or id, which is ASCII. */
+    public void writeIdentifier(int field, String value) {
+        writeIdentifier(field, value, 0);
+    }
+
+    /** Writes {@code value} from the index {@code start} on. */
+    @SuppressWarnings("deprecation") // This getBytes is an array copy, and is correct for ASCII.
+    public void writeIdentifier(int field, String value, int start) {
+        int length = value.length() - start;
+        if (length > 0) {
+            writeLength(field, length);
+            value.getBytes(start, value.length(), buffer, size);
+            size += length;
         }
     }
 
@@ -113,12 +111,18 @@ public final class WireWriter {
     /** Ends the innermost open message. If it has 128 bytes or more, its content moves to make room for its length. */
     public void endMessage(int mark) {
         int length = size - mark;
-        if (length >= 0x80) {
-            int extraSize = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
-            reserve(extraSize);
-            System.arraycopy(buffer, mark, buffer, mark + extraSize, length);
-            size += extraSize;
+        if (length < 0x80) {
+            buffer[mark - 1] = (byte) length;
+        } else {
+            endLongMessage(mark, length);
         }
+    }
+
+    private void endLongMessage(int mark, int length) {
+        int extraSize = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
+        reserve(extraSize);
+        System.arraycopy(buffer, mark, buffer, mark + extraSize, length);
+        size += extraSize;
         putVarint(mark - 1, length);
     }
 
@@ -151,7 +155,18 @@ public final class WireWriter {
 
     private void writeTagAndVarint(int field, int wireType, long value) {
         reserve(2 * MAX_VARINT_SIZE);
-        size = putVarint(putVarint(size, (field << TAG_TYPE_BITS) | wireType), value);
+        int tag = (field << TAG_TYPE_BITS) | wireType;
+        if (((tag | value) & ~0x7FL) == 0) {
+            buffer[size] = (byte) tag;
+            buffer[size + 1] = (byte) value;
+            size += 2;
+        } else {
+            writeVarints(tag, value);
+        }
+    }
+
+    private void writeVarints(int tag, long value) {
+        size = putVarint(putVarint(size, tag), value);
     }
 
     private void writeLength(int field, int length) {

@@ -76,7 +76,7 @@ class EscrowEventCodecTest {
                 assertThat(encode(output -> OfferCodec.writeFields(output, offer)))
                         .isEqualTo(offer.toByteString());
                 assertThat(encode(output -> OfferCodec.writeOffer(
-                                output, "r", pledge, offer.getProduct(), offer.getZone(), termsHash)))
+                                output, "home", pledge, offer.getProduct(), offer.getZone(), termsHash.toByteArray())))
                         .as("%s", offer)
                         .isEqualTo(StreamMessage.newBuilder()
                                 .setRoundName("r")

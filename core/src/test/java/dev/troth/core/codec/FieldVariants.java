@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Generates messages from a schema, so that a test covers each field without naming it. */
 final class FieldVariants {
+    /** The validation allows only ASCII in these. */
+    private static final List<String> IDENTIFIER_FIELDS = List.of("name", "resource", "product", "zone");
+
     /** Reaches the fields of a pledge's terms inside an event. */
     private static final int MAX_DEPTH = 3;
 
@@ -42,7 +45,10 @@ final class FieldVariants {
             case INT -> List.of(300 + field.getNumber());
             case LONG -> List.of(-1L, (1L << 40) + field.getNumber());
             case BOOLEAN -> List.of(true);
-            case STRING -> List.of(field.getName(), "\u00e9".repeat(70) + field.getName());
+            case STRING ->
+                List.of(
+                        field.getName(),
+                        (IDENTIFIER_FIELDS.contains(field.getName()) ? "ab" : "\u00e9").repeat(70) + field.getName());
             case BYTE_STRING -> List.of(ByteString.copyFromUtf8(field.getName()));
             case ENUM -> field.getEnumType().getValues();
             case MESSAGE -> listVariants(parent.newBuilderForField(field).build(), depth - 1);

@@ -24,7 +24,7 @@ class PledgeIndexTest {
         addPledges("west", names);
 
         assertFindsEveryPledge();
-        assertThat(index.find("north", "p1")).isEqualTo(PledgeIndex.ABSENT);
+        assertThat(findIndex("north", "p1")).isEqualTo(PledgeIndex.ABSENT);
     }
 
     @Test
@@ -42,16 +42,20 @@ class PledgeIndexTest {
 
     private void addPledges(String organizationId, List<String> names) {
         for (String name : names) {
-            assertThat(index.find(organizationId, name)).isEqualTo(PledgeIndex.ABSENT);
+            assertThat(findIndex(organizationId, name)).isEqualTo(PledgeIndex.ABSENT);
             ids.add(Identifiers.join(organizationId, name));
-            index.add(organizationId, name);
+            index.add(organizationId, name.hashCode());
         }
     }
 
     private void assertFindsEveryPledge() {
         assertThat(ids.stream()
-                        .map(id -> index.find(Identifiers.getOrganizationId(id), Identifiers.getName(id)))
+                        .map(id -> findIndex(Identifiers.getOrganizationId(id), Identifiers.getName(id)))
                         .toList())
                 .isEqualTo(IntStream.range(0, ids.size()).boxed().toList());
+    }
+
+    private int findIndex(String organizationId, String name) {
+        return index.find(organizationId, name.hashCode(), () -> name);
     }
 }

@@ -158,6 +158,19 @@ public final class PledgePage {
         return (int) get(slot, PledgeField.NAME_LENGTH);
     }
 
+    /** Requires that the page is not {@linkplain #isReleased released}. */
+    public boolean hasName(int slot, byte[] bytes, int offset, int length) {
+        int start = getRecordOffset(slot);
+        return Arrays.equals(records, start, start + getNameLength(slot), bytes, offset, offset + length);
+    }
+
+    /** Requires that the page is not {@linkplain #isReleased released}. */
+    public boolean hasOptions(int slot, byte[] bytes, int offset, int length) {
+        int start = getRecordOffset(slot) + getNameLength(slot);
+        return Arrays.equals(
+                records, start, start + (int) get(slot, PledgeField.OPTIONS_LENGTH), bytes, offset, offset + length);
+    }
+
     /** Returns the name in UTF-8, without copying it. */
     public ByteString getNameBytes(int slot) {
         return released == null

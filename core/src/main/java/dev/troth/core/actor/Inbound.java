@@ -1,0 +1,10 @@
+package dev.troth.core.actor;
+
+/** A message from another organization or from this one, either parsed or read in place. */
+public sealed interface Inbound permits InboundMessage, PlainPledgeMessage {
+    String sender();
+
+    String roundId();
+
+    boolean isOffer();
+}
