@@ -51,8 +51,9 @@ Its warning cannot arrive, so each owner must notice by itself.
 An outage far from both instants is reported late, but with three quarters of the remaining time left; `troth_peer_reachable` shows it at once.
 Each round keeps a 320-byte timer at the owner until its window ends.
 
-Monitoring first ended at the window's start, so a home that failed later delayed a decline's notice without a warning. Within a window the interval now grows from 1 s
-to 8 s: about 470 probes an hour for each pair, however many rounds it has. The quarter rule alone would reach 256 s in the middle of an hour, and miss shorter outages.
+Monitoring first ended at the window's start, so a home that failed later delayed a decline's notice without a warning. I first capped the interval within a window
+at 8 s. That is 10,800 probes a day for each pair, all archived, and a random test with windows of days took 503 s. It is now 8 s or a sixteenth of the time since the start:
+about 110 probes in a window of an hour, and 180 in one of a day. The price is that an outage shorter than the interval, 64 s after half an hour, can pass without a warning.
 A timer holds both instants, so the start of 50,000 rounds reads no round and writes no row.
 
 The timeout was `rtt` + 1 s. Two outages of 60 s, with one answered probe after each, made `rtt` 60 s, and the third outage had no warning at the start.

@@ -29,8 +29,10 @@ import java.util.function.BiConsumer;
 final class HomeMonitor {
     private static final long MIN_PROBE_INTERVAL_MILLIS = 1_000;
 
-    /** Applies while the window of one of the home's rounds has begun. */
-    private static final long MAX_WINDOW_PROBE_INTERVAL_MILLIS = 8_000;
+    // Within a window, an interval exceeds the first value only as far as this part of the time since the last start
+    // does.
+    private static final long WINDOW_PROBE_INTERVAL_MILLIS = 8_000;
+    private static final long WINDOW_PROBE_INTERVAL_DIVISOR = 16;
 
     /** Outages can make the measured round trip arbitrarily long, and a notice is equally late on a link that is so slow. */
     private static final long MAX_TIMEOUT_MILLIS = 3_000;
@@ -233,7 +235,9 @@ final class HomeMonitor {
                 ? distanceMillis / PROBE_INTERVAL_DIVISOR
                 : Math.min(
                         Math.min(distanceMillis, lastMillis - startMillis) / PROBE_INTERVAL_DIVISOR,
-                        MAX_WINDOW_PROBE_INTERVAL_MILLIS);
+                        Math.max(
+                                WINDOW_PROBE_INTERVAL_MILLIS,
+                                (lastMillis - startMillis) / WINDOW_PROBE_INTERVAL_DIVISOR));
     }
 
     private Home getHome(String roundId) {
