@@ -71,7 +71,7 @@ The refresh ends with one answer, not with the round's next evaluation. That wou
 
 ## An earlier decision moves the exposure
 
-Of 30,296 runs, 346 are still half-executed only in version 4. All have a 3 s round trip, and version 4 decided first. No protocol that is faster avoids them all.
+Of 34,654 runs, 363 are still half-executed only in version 4. All have a 3 s round trip, and version 4 decided first. No protocol that is faster avoids them all.
 
 Call an instant *exposed* if a lasting outage of an owner that starts then half-executes the round. Let protocol P give two plants their effects by time `t` without a fault,
 and let version 3 still need an answer from both at `t`. An outage from the deadline makes neither act, and one from `t` lets both act. Move its start from `t` back, one arrival at a time.

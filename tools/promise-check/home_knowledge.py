@@ -73,6 +73,8 @@ class ProbeKnowledge(HomeKnowledge):
         super().__init__(history, outcome, events)
         # When the round became ready, or was decided. A round that finalizes at once logs no readiness.
         self.ready_millis: int | None = None
+        # By the attempt's start: for how long the round had waited behind others of its deadline.
+        self.backlog_millis: dict[int, int] = {}
 
     def apply_event(self, event: dict) -> None:
         super().apply_event(event)
@@ -80,6 +82,8 @@ class ProbeKnowledge(HomeKnowledge):
             self.ready_millis = event["time_millis"]
         elif event.keys() & {"readiness_changed", "parked", "attempt_started"}:
             self.ready_millis = None
+        if event.keys() & {"attempt_started", "decided"}:
+            self.backlog_millis = {event["time_millis"]: event.get("attempt_started", {}).get("backlog_millis", 0)}
 
     def is_confirmed(self, pledge_id: str, event: dict) -> bool:
         owner_id, now_millis = get_organization_id(pledge_id), event["time_millis"]
@@ -87,6 +91,7 @@ class ProbeKnowledge(HomeKnowledge):
         if self.is_always_fresh(owner_id) or (has_applied and now_millis - ready_millis <= PROBE_TOLERANCE_MILLIS):
             return True
         peer = next((each for each in event.get("freshness", []) if each["organization_id"] == owner_id), {})
+        ready_millis -= self.backlog_millis.get(ready_millis, 0)
         if peer.get("late"):
             return False
         request_millis, round_trip_millis = peer.get("request_time_millis", 0), peer.get("round_trip_millis", 0)

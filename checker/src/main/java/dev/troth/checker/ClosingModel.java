@@ -43,6 +43,7 @@ final class ClosingModel {
     private int attempt;
     private long attemptStartMillis;
     private long attemptStartRunningMillis;
+    private long backlogMillis;
     private boolean parked;
 
     /** When the round last became ready, or 0 if it is not. */
@@ -121,7 +122,9 @@ final class ClosingModel {
             return true;
         }
         if (!decided) {
-            return hasFreshAnswer(organizationId, readyMillis == 0 ? home.timeMillis : readyMillis);
+            long sinceMillis = readyMillis == 0 ? home.timeMillis : readyMillis;
+            return hasFreshAnswer(
+                    organizationId, sinceMillis - (sinceMillis == attemptStartMillis ? backlogMillis : 0));
         }
         long decidedMillis = Objects.requireNonNull(round.outcome).getDecidedAtMillis();
         return round.appliedBy.contains(organizationId)
@@ -180,16 +183,13 @@ final class ClosingModel {
                     parked);
         }
         long leadMillis = round.terms.getDeadlineMillis() - home.timeMillis;
-        if (request.getEarly() != (leadMillis > 0)
-                || leadMillis > MAX_LEAD_MILLIS
-                || (request.getEarly() && claim.sequence == 0 && round.pledgedKw < round.terms.getTargetKw())) {
+        if (request.getEarly() != (leadMillis > 0) || leadMillis > MAX_LEAD_MILLIS) {
             violations.add(
                     EARLY_REQUESTS,
-                    "round %s sent a request with early=%b, at lead_millis=%d and pledged_kw=%d",
+                    "round %s sent a request with early=%b, at lead_millis=%d",
                     round.id,
                     request.getEarly(),
-                    leadMillis,
-                    round.pledgedKw);
+                    leadMillis);
         }
         claim.sequence = request.getSequence();
         claim.grantedKw = Math.min(claim.grantedKw, request.getKeepKw());
@@ -217,6 +217,10 @@ final class ClosingModel {
         if (started.getAttempt() != attempt + 1 || (attempt > 0 && !parked)) {
             violations.add(
                     GRANTS, "round %s started attempt %d during attempt %d", round.id, started.getAttempt(), attempt);
+        }
+        backlogMillis = started.getBacklogMillis();
+        if (backlogMillis > (attempt == 0 ? home.timeMillis - round.terms.getDeadlineMillis() : 0)) {
+            violations.add(FRESH_CONFIRMATION, "round %s states backlog_millis=%d", round.id, backlogMillis);
         }
         attempt = started.getAttempt();
         attemptStartMillis = home.timeMillis;

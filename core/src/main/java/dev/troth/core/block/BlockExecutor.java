@@ -64,6 +64,11 @@ public final class BlockExecutor {
         return new ExecutedBlock(block.verified, machine.execute(block.input));
     }
 
+    /** See {@link StateMachine#prepareDecisions}. */
+    public boolean prepareDecisions() {
+        return machine.prepareDecisions();
+    }
+
     public SealedBlock seal(ExecutedBlock block) {
         return sealer.seal(block);
     }

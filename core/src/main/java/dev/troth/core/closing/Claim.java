@@ -34,6 +34,12 @@ final class Claim {
         this.ownerIndex = ownerIndex;
     }
 
+    Claim createGrantedCopy() {
+        Claim copy = new Claim(index, resourceId, ownerIndex);
+        copy.grantedKw = UNLIMITED_KW;
+        return copy;
+    }
+
     /**
      * Returns the request that gives the owner these amounts, or null if it would change nothing.
      *

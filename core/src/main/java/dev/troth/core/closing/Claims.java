@@ -71,6 +71,35 @@ final class Claims {
         return totalsKw;
     }
 
+    /** Returns whether each claim has, and expects, its element of {@code totalsKw}. */
+    boolean isGranted(long[] totalsKw) {
+        for (Claim claim : listAll()) {
+            if (Math.min(claim.getGrantedKw(), claim.getExpectedKw()) < totalsKw[claim.index]) {
+                return false;
+            }
+        }
+        return isAttainable(totalsKw);
+    }
+
+    boolean isAttainable(long[] totalsKw) {
+        for (Claim claim : listAll()) {
+            if (claim.getAttainableKw() < totalsKw[claim.index]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    Claims createGrantedCopy() {
+        Claims copy = new Claims(pledges);
+        listAll().forEach(claim -> copy.claims.add(claim.createGrantedCopy()));
+        copy.claimsByPledge = new Claim[claimsByPledge.length];
+        pledges.getShared().stream()
+                .forEach(index -> copy.claimsByPledge[index] = copy.claims.get(getClaimIndex(index)));
+        copy.scannedCount = scannedCount;
+        return copy;
+    }
+
     /** Returns the event with the requests that {@code createRequest} gives, or null if there is none. */
     RoundEvent.@Nullable Builder createRequests(Function<Claim, @Nullable GrantRequest> createRequest) {
         GrantRequests.Builder requests = GrantRequests.newBuilder();

@@ -7,6 +7,7 @@ import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.GraceElapsed;
+import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.ReadinessChanged;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundParked;
@@ -62,13 +63,18 @@ public final class ClosingEvaluation {
             return GrantOutcomes.abortRound(round, ABORT_REASON_TARGET_NOT_MET, home);
         }
         RoundEvent.Builder event = new ClosingEvaluation(round, home).decideStep();
-        if (event == null) {
-            return null;
+        return event == null ? null : addEvidence(event, round, home);
+    }
+
+    static RoundEvent addEvidence(RoundEvent.Builder event, ClosingRound round, HomeContext home) {
+        BitSet owners = round.getPledges().getOwners();
+        for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
+            PeerFreshness evidence = home.freshness().findEvidence(round.getOrganizationId(owner));
+            if (evidence != null) {
+                event.addFreshness(evidence);
+            }
         }
-        List<String> ownerIds = round.getPledges().getOwners().stream()
-                .mapToObj(round::getOrganizationId)
-                .toList();
-        return event.addAllFreshness(home.freshness().createEvidence(ownerIds)).build();
+        return event.build();
     }
 
     private RoundEvent.@Nullable Builder decideStep() {
@@ -87,7 +93,7 @@ public final class ClosingEvaluation {
         Selector.Result granted = selections.select(Claim::getGrantedKw, responsive, home);
         boolean wasReady = state.getReadyMillis() != ClosingState.NOT_READY;
         boolean isReady = granted.meetsTarget() && (state.isGraceElapsed() || hasAllAnswers());
-        RoundEvent decision = isReady ? tryFinalize(wasReady ? state.getReadyMillis() : home.nowMillis()) : null;
+        RoundEvent decision = isReady ? tryFinalize(state.getReadyMillisOr(home.nowMillis())) : null;
         if (decision != null) {
             return decision.toBuilder();
         }
@@ -185,7 +191,7 @@ public final class ClosingEvaluation {
         return round.getTerms().getConfirmFirmPledges()
                 ? PledgeSets.subtract(
                         selections.getActive(),
-                        selectByOwner(id -> !home.freshness().isFresh(id, readyMillis)))
+                        selectByOwner(id -> !home.freshness().isFresh(id, state.subtractBacklog(readyMillis))))
                 : selections.getActive();
     }
 
@@ -201,6 +207,7 @@ public final class ClosingEvaluation {
                 .setAttemptStarted(AttemptStarted.newBuilder()
                         .setAttempt(round.getClosingState().getAttempt() + 1)
                         .setGraceMillis(round.getTerms().getGraceMillis())
+                        .setBacklogMillis(round.isOpen() ? home.backlogMillis() : 0)
                         .setSkippedMillis(home.skippedMillis()));
     }
 }

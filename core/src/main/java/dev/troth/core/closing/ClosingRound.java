@@ -3,7 +3,10 @@ package dev.troth.core.closing;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
+import java.util.BitSet;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What closing reads of a round at its home. */
 public interface ClosingRound {
@@ -19,6 +22,9 @@ public interface ClosingRound {
 
     ClosingPledges getPledges();
 
+    /** Returns the audience indexes of the organizations that the round probes before its deadline. */
+    BitSet findEarlyProbeReceivers();
+
     String getOrganizationId(int audienceIndex);
 
     /** Returns whether the round has started no attempt and is undecided. */
@@ -26,6 +32,10 @@ public interface ClosingRound {
 
     /** Requires an undecided round of rules version 4. */
     ClosingState getClosingState();
+
+    /** Runs {@code evaluation} while {@code state} replaces the round's own. */
+    @Nullable
+    RoundEvent evaluateWith(ClosingState state, Supplier<@Nullable RoundEvent> evaluation);
 
     /** Starts an event that states the chain hash of the events before it, if the round's rules have one. */
     RoundEvent.Builder newLinkedEvent();

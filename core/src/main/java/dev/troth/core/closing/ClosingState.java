@@ -2,6 +2,7 @@ package dev.troth.core.closing;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.clearing.Solver;
 import dev.troth.proto.GrantClosingRow;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantReports;
@@ -17,6 +18,9 @@ public final class ClosingState {
     private final ClosingRound round;
     private final Claims claims;
     private @Nullable Selections selections;
+    private @Nullable Solver solver;
+    private int compiledPledgeCount;
+    private long backlogMillis;
     private int attempt;
     private long attemptStartMillis;
     private long skippedMillis;
@@ -33,10 +37,20 @@ public final class ClosingState {
         attempt = row.getAttempt();
         attemptStartMillis = row.getAttemptStartMillis();
         skippedMillis = row.getSkippedMillis();
+        backlogMillis = row.getBacklogMillis();
         graceElapsed = row.getGraceElapsed();
         parked = row.getParked();
         readyMillis = row.getReadyMillis();
         requestMillis = row.getRequestMillis();
+    }
+
+    private ClosingState(ClosingState actual) {
+        round = actual.round;
+        claims = actual.claims.createGrantedCopy();
+        solver = actual.getSolver();
+        compiledPledgeCount = actual.compiledPledgeCount;
+        attempt = 1;
+        attemptStartMillis = round.getDeadlineMillis();
     }
 
     /** Takes every event of the round, and ignores those that do not concern it. */
@@ -46,6 +60,7 @@ public final class ClosingState {
                 attempt = event.getAttemptStarted().getAttempt();
                 attemptStartMillis = timeMillis;
                 skippedMillis = event.getAttemptStarted().getSkippedMillis();
+                backlogMillis = event.getAttemptStarted().getBacklogMillis();
                 graceElapsed = false;
                 parked = false;
             }
@@ -125,6 +140,7 @@ public final class ClosingState {
                 .setAttempt(attempt)
                 .setAttemptStartMillis(attemptStartMillis)
                 .setSkippedMillis(skippedMillis)
+                .setBacklogMillis(backlogMillis)
                 .setGraceElapsed(graceElapsed)
                 .setParked(parked)
                 .setReadyMillis(readyMillis)
@@ -133,6 +149,28 @@ public final class ClosingState {
                 .filter(claim -> claim.getSequence() > 0)
                 .forEach(claim -> row.addClaims(claim.toRow()));
         return row.build();
+    }
+
+    /** Returns the state of a first attempt from the deadline in which no grant limits a claim. */
+    ClosingState createGrantedCopy() {
+        return new ClosingState(this);
+    }
+
+    Solver getSolver() {
+        if (solver == null || compiledPledgeCount != round.getPledges().size()) {
+            compiledPledgeCount = round.getPledges().size();
+            solver = round.getPledges().compileSolver(round.getTerms(), round.getRules());
+        }
+        return solver;
+    }
+
+    /** A round that is ready when its attempt starts was already so while it waited behind others. */
+    long subtractBacklog(long stepMillis) {
+        return stepMillis == attemptStartMillis ? stepMillis - backlogMillis : stepMillis;
+    }
+
+    long getReadyMillisOr(long nowMillis) {
+        return readyMillis == NOT_READY ? nowMillis : readyMillis;
     }
 
     Claims getClaims() {

@@ -37,7 +37,7 @@ public final class ClosingWait {
         BitSet owners = needsFreshness ? round.getPledges().getOwners() : state.findWaitingOwners();
         for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
             String ownerId = round.getOrganizationId(owner);
-            boolean isStale = needsFreshness && !probes.isFresh(ownerId, stepMillis);
+            boolean isStale = needsFreshness && !probes.isFresh(ownerId, state.subtractBacklog(stepMillis));
             probes.requestProbeSince(ownerId, isStale ? Math.max(probeMillis, stepMillis) : probeMillis);
             if (isStale && awaitsAnswers && !awaited.get(owner)) {
                 awaited.set(owner);
@@ -60,7 +60,7 @@ public final class ClosingWait {
         BitSet waiting = state.findWaitingOwners();
         peers.stream().forEach(owner -> {
             String ownerId = round.getOrganizationId(owner);
-            if (!probes.isFresh(ownerId, stepMillis)) {
+            if (!probes.isFresh(ownerId, state.subtractBacklog(stepMillis))) {
                 probes.getRefresher().refreshUntilAnswer(peerIds, ownerId, stepMillis);
             }
             if (waiting.get(owner)) {

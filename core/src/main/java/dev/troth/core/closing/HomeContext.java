@@ -10,6 +10,7 @@ import java.util.function.ToIntFunction;
  *
  * @param discontinuityMillis when the home's leader last changed or its block time last jumped
  * @param skippedMillis the total block time that the home's running clock has not counted
+ * @param backlogMillis for how long the round has waited behind others of its deadline
  * @param leads how long before a deadline the home asks each organization, in milliseconds
  * @param searchSteps takes the steps of each selection, which count as the block's work
  */
@@ -19,6 +20,7 @@ public record HomeContext(
         long nowMillis,
         long discontinuityMillis,
         long skippedMillis,
+        long backlogMillis,
         ToIntFunction<String> leads,
         Freshness freshness,
         LongConsumer searchSteps) {}

@@ -38,7 +38,7 @@ final class Selections {
         ClosingPledges pledges = round.getPledges();
         this.round = round;
         this.claims = claims;
-        solver = pledges.compileSolver(round.getTerms(), round.getRules());
+        solver = round.getClosingState().getSolver();
         selector = createSelector(new BitSet(0));
         active = PledgeSets.select(pledges.size(), pledges::isActive);
     }

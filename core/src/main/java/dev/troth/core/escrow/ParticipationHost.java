@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 /** Holds every round that was announced to this organization, and records their participation events. */
 public final class ParticipationHost {
     private static final int RECENT_WINDOW_COUNT = 256;
+    private static final int MIN_COMMON_DEADLINE_ROUND_COUNT = 256;
+
+    /** It precedes every valid id. */
+    private static final String LOWEST_ROUND_ID = " : ";
 
     private static final int MAX_IMMEDIATE_REMOVAL_COUNT = 64;
 
@@ -202,6 +206,23 @@ public final class ParticipationHost {
                 .setTerms(RoundTerms.newBuilder().setDeadlineMillis(deadlineMillis))
                 .build();
         return getUndecided().tailSet(createRound(position, Window.getDefaultInstance()), false);
+    }
+
+    /** Returns the undecided rounds with this deadline or a later one. */
+    public NavigableSet<Participation> getUndecidedFrom(long deadlineMillis) {
+        return getUndecidedAfter(deadlineMillis, LOWEST_ROUND_ID);
+    }
+
+    /** Returns whether so many undecided rounds, of any home, have this deadline that closing them takes several blocks. */
+    public boolean isCommonDeadline(long deadlineMillis) {
+        int roundCount = 0;
+        for (Participation round : getUndecidedFrom(deadlineMillis)) {
+            if (round.getTerms().getDeadlineMillis() != deadlineMillis
+                    || ++roundCount == MIN_COMMON_DEADLINE_ROUND_COUNT) {
+                break;
+            }
+        }
+        return roundCount == MIN_COMMON_DEADLINE_ROUND_COUNT;
     }
 
     /** Returns the estimated memory of the undecided rounds, without pledges. */

@@ -40,16 +40,6 @@ final class Actors {
                 organizationId, Rules.decode(machineRow.getInitialRulesVersion()), machineRow.getStreamsList());
         organization = new OrganizationHost(organizationRow, store, log, streams);
         probes = new PeerProbes(organizationId, log, streams, machineRow.getProbesList());
-        rounds = new RoundHost(
-                organizationId,
-                store,
-                log,
-                streams,
-                probes,
-                clock,
-                Limits.MAX_ROUND_BYTES_PER_HOME,
-                Limits.MAX_OFFER_BYTES_PER_HOME,
-                machineRow.getRoundTripsList());
         List<Participation> liveRounds = new ArrayList<>();
         resources = new Resources(store, limits);
         participations = new ParticipationHost(
@@ -59,6 +49,17 @@ final class Actors {
                 machineRow.getDecidedRoundCount(),
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 liveRounds::add);
+        rounds = new RoundHost(
+                organizationId,
+                store,
+                log,
+                streams,
+                probes,
+                clock,
+                Limits.MAX_ROUND_BYTES_PER_HOME,
+                Limits.MAX_OFFER_BYTES_PER_HOME,
+                machineRow,
+                participations::isCommonDeadline);
         escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
     }
 

@@ -28,14 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Routes the messages, commands and timers of one block to the actors. */
 final class Dispatcher {
     /**
-     * The timer work of an empty block, counted in pledges. Due timers beyond it wait for the next block, so thousands of
-     * simultaneous deadlines do not starve new pledges. A round's evaluation is never split.
-     */
-    private static final long BASE_TIMER_WORK = 10_000;
-
-    private static final long THROTTLED_TIMER_WORK = BASE_TIMER_WORK / 10;
-
-    /**
      * For each offer and command. A round is evaluated a few times, so with less than this, large blocks would add timer
      * work faster than they do it. Votes earn none: they come in bursts, which would make the longest blocks longer still.
      */
@@ -90,18 +82,19 @@ final class Dispatcher {
     }
 
     void fireTimers() {
-        actors.escrow.declineDueEffects(BASE_TIMER_WORK);
+        actors.escrow.declineDueEffects(StateMachine.DEFAULT_TIMER_WORK);
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
         if (input.isBehindStall()) {
             // The requests of earlier blocks had not left at this block's time, so no closing round may time out.
-            actors.rounds.getScheduler().fireNoticeTimers(BASE_TIMER_WORK);
+            actors.rounds.getScheduler().fireNoticeTimers(StateMachine.DEFAULT_TIMER_WORK);
             exchangeLocalMessages();
         } else {
+            actors.rounds.getCommonDeadlines().advanceTime(actors.log.getTimeMillis(), actors.probes);
             fireRoundTimers(cancelledPledgeCount);
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
             actors.probes.getRefresher().sendDueProbes();
-            long warningWork = input.throttlesTimers() ? THROTTLED_TIMER_WORK : BASE_TIMER_WORK;
+            long warningWork = input.getTimerWork();
             actors.rounds.getWarnings().fireTimers(warningWork);
             actors.escrow.monitorHomes(warningWork);
         }
@@ -110,7 +103,7 @@ final class Dispatcher {
 
     /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
     private void fireRoundTimers(long cancelledPledgeCount) {
-        long baseWork = input.throttlesTimers() ? THROTTLED_TIMER_WORK : BASE_TIMER_WORK;
+        long baseWork = input.getTimerWork();
         long remainingWork = baseWork + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
         while (remainingWork > 0 && actors.rounds.getScheduler().getNextTimerMillis() <= actors.log.getTimeMillis()) {
             remainingWork -= actors.rounds.getScheduler().fireTimers(remainingWork);

@@ -72,8 +72,16 @@ public final class PreparedInput {
         return block.getBehindStall() && Rules.decode(block.getRulesVersion()).has(Feature.STALL_BLOCKS);
     }
 
-    boolean throttlesTimers() {
-        return block.getThrottlesTimers()
-                && Rules.decode(block.getRulesVersion()).has(Feature.THROTTLED_TIMERS);
+    /** Returns the timer work of the block without that for its inputs, in pledges. */
+    long getTimerWork() {
+        Rules rules = Rules.decode(block.getRulesVersion());
+        if (rules.has(Feature.LOGGED_TIMER_WORK)) {
+            return block.getTimerWork() == 0
+                    ? StateMachine.DEFAULT_TIMER_WORK
+                    : Integer.toUnsignedLong(block.getTimerWork());
+        }
+        return block.getThrottlesTimers() && rules.has(Feature.THROTTLED_TIMERS)
+                ? StateMachine.THROTTLED_TIMER_WORK
+                : StateMachine.DEFAULT_TIMER_WORK;
     }
 }

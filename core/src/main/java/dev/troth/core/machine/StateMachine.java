@@ -32,6 +32,14 @@ public final class StateMachine {
     /** While a grace period runs, a timer causes a block at least this often. */
     public static final long HEARTBEAT_MILLIS = 500;
 
+    /**
+     * The timer work of an empty block, counted in pledges. Due timers beyond it wait for the next block, so thousands of
+     * simultaneous deadlines do not starve new pledges. A round's evaluation is never split.
+     */
+    public static final int DEFAULT_TIMER_WORK = 10_000;
+
+    public static final int THROTTLED_TIMER_WORK = DEFAULT_TIMER_WORK / 10;
+
     private final StateReader store;
     private final EscrowLimits limits;
 
@@ -40,6 +48,7 @@ public final class StateMachine {
 
     // The fold's state.
     private final ResourceViewCache resourceViews = new ResourceViewCache();
+    private final DecisionPreparer decisionPreparer = new DecisionPreparer();
     private Actors actors;
     private long timeMillis;
     private long leaderTerm;
@@ -117,6 +126,14 @@ public final class StateMachine {
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());
     }
 
+    /**
+     * Does a little of the work of an imminent common deadline, and returns whether more remains. Call it between blocks, on
+     * the thread that calls {@link #execute}. No output depends on whether or how often it is called.
+     */
+    public boolean prepareDecisions() {
+        return decisionPreparer.runStep(actors, timeMillis);
+    }
+
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
         long warningMillis = Math.min(
@@ -133,6 +150,8 @@ public final class StateMachine {
                         : TimerQueue.NEVER;
         long probeMillis =
                 Math.min(heartbeatMillis, actors.probes.getRefresher().getNextTimerMillis(timeMillis));
+        probeMillis =
+                Math.min(probeMillis, actors.rounds.getCommonDeadlines().getNextTimerMillis(timeMillis, actors.probes));
         return Math.min(probeMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
 
@@ -211,6 +230,7 @@ public final class StateMachine {
                 .setDecidedRoundCount(actors.participations.getDecidedCount())
                 .addAllStreams(actors.streams.toRows())
                 .addAllRoundTrips(actors.rounds.captureRoundTrips())
+                .addAllCommonDeadlines(actors.rounds.getCommonDeadlines().toRows())
                 .addAllProbes(actors.probes.toRows())
                 .build();
         List<RowSource> sources = new ArrayList<>();

@@ -12,6 +12,7 @@ import dev.troth.proto.ProbeAnswer;
 import dev.troth.proto.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -82,12 +83,22 @@ public final class PeerProbes implements Freshness {
     private final Map<String, Peer> peers = new TreeMap<>();
     private final ProbeRefresher refresher;
 
+    /** A cache for the rounds that are evaluated at {@link #evidenceMillis}. */
+    private final Map<String, PeerFreshness> evidenceByPeer = new HashMap<>();
+
+    private long evidenceMillis;
+
     public PeerProbes(String organizationId, EventLog log, Streams streams, List<PeerProbesRow> rows) {
         this.organizationId = organizationId;
         this.log = log;
         this.streams = streams;
         rows.forEach(row -> peers.put(row.getPeerId(), new Peer(row)));
         refresher = new ProbeRefresher(this, rows);
+    }
+
+    /** Returns the peers that were ever probed, ascending. */
+    public List<String> listProbedPeers() {
+        return List.copyOf(peers.keySet());
     }
 
     public ProbeRefresher getRefresher() {
@@ -153,6 +164,7 @@ public final class PeerProbes implements Freshness {
             peer.unansweredMillis.removeFirst();
             peer.waitStartMillis.removeFirst();
         }
+        evidenceByPeer.remove(inbound.sender());
         peer.addRoundTrip(requestMillis, log.getTimeMillis());
         peer.row
                 .setAnsweredMillis(requestMillis)
@@ -216,8 +228,17 @@ public final class PeerProbes implements Freshness {
         return log.getTimeMillis();
     }
 
+    /** A probe that is sent now changes no evidence, so only an answer or another block time does. */
     @Override
     public @Nullable PeerFreshness findEvidence(String peerId) {
+        if (evidenceMillis != log.getTimeMillis()) {
+            evidenceMillis = log.getTimeMillis();
+            evidenceByPeer.clear();
+        }
+        return peerId.equals(organizationId) ? null : evidenceByPeer.computeIfAbsent(peerId, this::computeEvidence);
+    }
+
+    private @Nullable PeerFreshness computeEvidence(String peerId) {
         Peer peer = peers.get(peerId);
         boolean isOverdue = getOverdueMillis(peerId) <= log.getTimeMillis();
         if (peer == null || (peer.row.getAnsweredMillis() == 0 && !isOverdue)) {

@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Each method takes the lead of every organization, in milliseconds, by its id.
  */
 final class EarlyEvaluation {
+    /** A probe costs about as much as a pledge, so a round may not probe a large federation on the chance of one. */
+    private static final int MAX_PROBED_AUDIENCE_SIZE = 16;
+
     private EarlyEvaluation() {}
+
+    /** The pledge that meets the target can come from any member, and too late for a probe after it. */
+    static BitSet findProbeReceivers(RoundActor round) {
+        int audienceSize = round.getAudience().size();
+        return round.getPledgedKw() < round.getTargetKw() && audienceSize <= MAX_PROBED_AUDIENCE_SIZE
+                ? PledgeSets.select(audienceSize, _ -> true)
+                : round.getPledges().getOwners();
+    }
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */
     static @Nullable RoundEvent decideNextEvent(RoundActor round, long nowMillis, ToIntFunction<String> leads) {
@@ -78,7 +89,8 @@ final class EarlyEvaluation {
         if (!isWorthAsking(round)) {
             return TimerQueue.NEVER;
         }
-        if (previousPledgedKw < round.getTargetKw() || nowMillis < getPlanningMillis(round)) {
+        boolean reachesTarget = previousPledgedKw < round.getTargetKw() && round.getPledgedKw() >= round.getTargetKw();
+        if (reachesTarget || index == 0 || nowMillis < getPlanningMillis(round)) {
             return Math.max(nowMillis, getPlanningMillis(round));
         }
         int owner = round.getPledges().getOwnerIndex(index);
@@ -88,9 +100,10 @@ final class EarlyEvaluation {
         return round.getPledges().isShared(index) ? nowMillis : TimerQueue.NEVER;
     }
 
-    /** A round that misses its target aborts at the deadline without asking anyone, so it takes no lock. */
+    /** With votes, a round that misses its target aborts at the deadline without asking anyone, so it takes no lock. */
     static boolean isWorthAsking(RoundActor round) {
-        return round.getRules().has(Feature.EARLY_REQUESTS) && round.getPledgedKw() >= round.getTargetKw();
+        return round.getRules().has(Feature.GRANT_CLOSING)
+                || (round.getRules().has(Feature.EARLY_REQUESTS) && round.getPledgedKw() >= round.getTargetKw());
     }
 
     /** Leads are read only from this time on, because a round can stay open for hours. */
@@ -103,9 +116,9 @@ final class EarlyEvaluation {
         return votes != null && votes.wasAskedEarly(ownerIndex);
     }
 
-    /** The home's own pledges answer within the deadline's block. */
+    /** The home's own votes arrive within the deadline's block. */
     static long getRequestMillis(RoundActor round, int ownerIndex, ToIntFunction<String> leads) {
-        int leadMillis = ownerIndex == round.getHomeIndex()
+        int leadMillis = !round.getRules().has(Feature.GRANT_CLOSING) && ownerIndex == round.getHomeIndex()
                 ? 0
                 : leads.applyAsInt(round.getAudience().getOrganizationId(ownerIndex));
         return leadMillis == 0 ? TimerQueue.NEVER : round.getDeadlineMillis() - leadMillis;

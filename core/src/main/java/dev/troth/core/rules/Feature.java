@@ -30,6 +30,8 @@ public enum Feature {
 
     /** Owners grant kW and the home selects the pledges. Probes replace Confirm, and there are no votes or locks. */
     GRANT_CLOSING(4),
+    /** The leader logs each block's timer work as a number. */
+    LOGGED_TIMER_WORK(4),
     /** Announcements have a window at any heap. A full one delays the member's announcement, and refuses no round. */
     DEFERRED_ANNOUNCEMENTS(4),
     /** A round can have standby and hard limits, and can stand down. Declines have a cause and a reason. */

@@ -65,6 +65,7 @@ final class ClosingOracle {
     private final Map<String, ClaimModel> claims = new HashMap<>();
     private final BitSet active = new BitSet();
     private long attemptStartMillis;
+    private long backlogMillis;
     private long readyMillis;
     private boolean isGraceElapsed;
     private boolean isParked;
@@ -134,6 +135,7 @@ final class ClosingOracle {
             active.clear(declinedIndex);
         } else if (event.hasAttemptStarted()) {
             attemptStartMillis = block.timeMillis();
+            backlogMillis = event.getAttemptStarted().getBacklogMillis();
             isGraceElapsed = false;
             isParked = false;
         } else if (event.hasGraceElapsed()) {
@@ -308,10 +310,9 @@ final class ClosingOracle {
     }
 
     private BitSet filterFresh(BitSet members, BlockState block) {
-        return search.filterByOwner(
-                members,
-                id -> !terms.getConfirmFirmPledges()
-                        || block.isFresh(id, readyMillis == 0 ? block.timeMillis() : readyMillis));
+        long stepMillis = readyMillis == 0 ? block.timeMillis() : readyMillis;
+        long sinceMillis = stepMillis - (stepMillis == attemptStartMillis ? backlogMillis : 0);
+        return search.filterByOwner(members, id -> !terms.getConfirmFirmPledges() || block.isFresh(id, sinceMillis));
     }
 
     private static long getCutoffMillis(long startMillis, long limitMillis) {

@@ -59,6 +59,7 @@ class CrowdedResourceTest extends Scenario {
                         createSubmit("home:round-" + index, "pledge-" + index, createShared("east:battery", 40))));
         federation.runFor(REPLY_MILLIS);
         // Every Prepare then arrives in one block, and before the first outcome.
+        federation.delayTimers("home", DEADLINE);
         federation.isolate("east", DEADLINE + 1_000);
 
         federation.runUntil(DEADLINE + 3_000);

@@ -106,14 +106,28 @@ class EarlyRequestTest extends Scenario {
     }
 
     @Test
-    void asksNobodyIfTheTargetIsOutOfReach() {
+    void decidesAtTheDeadlineIfTheLastPledgeMeetsTheTarget() {
+        federation.disableJitter();
+        openRound(ROUND, createRoundTerms(80));
+        submitAccepted(ROUND, "p", createShared("west:plant", 40));
+        federation.runUntil(DEADLINE - 35);
+        federation.execute("east", AGENT, createSubmit(ROUND, "p", createFirm("east:plant", 40)));
+
+        federation.runUntil(DEADLINE + 200);
+
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(80);
+        assertThat(getRound(ROUND).getDecidedAtMillis() - DEADLINE).isEqualTo(usesGrants() ? 0 : 55);
+    }
+
+    @Test
+    void asksForGrantsButNoVotesWhileTheTargetIsMissed() {
         openRound(ROUND, createRoundTerms(41));
         submitAccepted(ROUND, "p", createShared("west:plant", 40));
 
         federation.runUntil(DEADLINE);
 
         assertThat(hasRoundEvent(ROUND, event -> event.hasAskedEarly() || event.hasGrantsRequested()))
-                .isFalse();
+                .isEqualTo(usesGrants());
     }
 
     @Test

@@ -198,7 +198,8 @@ class RoundLimitTest {
                 new RunningClock(MachineRow.getDefaultInstance()),
                 maxRoundBytes,
                 Long.MAX_VALUE,
-                List.of());
+                MachineRow.getDefaultInstance(),
+                _ -> false);
     }
 
     private static CommandResult openRound(RoundHost host, String name) {

@@ -134,6 +134,8 @@ final class TestOrganization {
             storedHeight = checkpointHeight;
         }
         BlockOutput output = machine.execute(input);
+        // The restarted machine never prepares, and must give the same output.
+        while (machine.prepareDecisions()) {}
         BlockOutput restartedOutput = restarted.execute(restarted.prepare(height, block, deliveries, checkpointHeight));
         assertThat(describeOutput(restartedOutput))
                 .as("block %d of %s after a restart", height, id)

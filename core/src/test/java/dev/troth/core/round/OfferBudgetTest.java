@@ -114,7 +114,8 @@ class OfferBudgetTest {
                 new RunningClock(MachineRow.getDefaultInstance()),
                 Long.MAX_VALUE,
                 MAX_BYTES,
-                List.of());
+                MachineRow.getDefaultInstance(),
+                _ -> false);
     }
 
     /** Fills more rounds than the budget holds, and returns how many pledges were accepted. */

@@ -39,6 +39,9 @@ final class BlockProposer {
     /** A pledge causes about 1.7 times its own bytes in messages, which would queue without limit behind an equal budget. */
     private static final long MAX_SLICE_BYTES = 2 * MAX_COMMAND_BYTES;
 
+    /** About 400 rounds of 40 pledges. */
+    private static final int TIMER_WORK = 20_000;
+
     private static final int SALT_SEED_BYTES = 16;
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
     /** The clock counts whole milliseconds, so the last one before a timer is polled. */
@@ -395,9 +398,14 @@ final class BlockProposer {
         Block.Builder block = Block.newBuilder()
                 .setLeaderTerm(current.term)
                 .setBehindStall(behindStall)
-                .setThrottlesTimers(mustThrottleTimers(current, nowNanos))
                 .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed));
+        boolean throttlesTimers = mustThrottleTimers(current, nowNanos);
+        if (rules.has(Feature.LOGGED_TIMER_WORK)) {
+            block.setTimerWork(throttlesTimers ? StateMachine.THROTTLED_TIMER_WORK : TIMER_WORK);
+        } else {
+            block.setThrottlesTimers(throttlesTimers);
+        }
         if (rules.has(Feature.FLOW_CONTROL)) {
             block.setMaxChargedBytes(heap.getMaxChargedBytes());
         }

@@ -42,6 +42,7 @@ final class ExecutionPipeline {
 
     // Confined to the fold executor.
     private long executedHeight;
+    private boolean isPreparingDecisions;
 
     /** {@code beforeSigning} and {@code onSealed} are called on the seal executor, before the block is certified. */
     ExecutionPipeline(
@@ -124,6 +125,17 @@ final class ExecutionPipeline {
         executedHeight = block.height();
 
         stages.seal().execute(() -> sealBlock(block, executed));
+        if (!isPreparingDecisions) {
+            prepareDecisions();
+        }
+    }
+
+    /** Each step is a task of its own, so blocks and reads run between them. */
+    private void prepareDecisions() {
+        isPreparingDecisions = executor.prepareDecisions();
+        if (isPreparingDecisions) {
+            stages.fold().execute(this::prepareDecisions);
+        }
     }
 
     private void sealBlock(CommittedBlock block, ExecutedBlock executed) {

@@ -96,6 +96,7 @@ final class DeadlineBenchmark {
         PreparedBlock prepared =
                 costs.measureStage("prepare", () -> executor.prepare(height, block.bytes(), storedHeight));
         ExecutedBlock executed = costs.measureStage("fold", () -> executor.execute(prepared));
+        while (costs.measureStage("ahead", executor::prepareDecisions)) {}
         SealedBlock sealed = costs.measureStage("seal", () -> executor.seal(executed));
         if (!sealed.getHeaderBytes().equals(block.certificate().getHeader())) {
             throw new IllegalStateException("the header at height=" + height + " differs from the recorded one");

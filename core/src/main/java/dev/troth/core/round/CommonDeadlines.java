@@ -1,0 +1,100 @@
+package dev.troth.core.round;
+
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.probe.PeerProbes;
+import dev.troth.proto.CommonDeadlineRow;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
+/** The imminent and recent deadlines of this home's rounds that many rounds share. Such rounds also share their last probes. */
+public final class CommonDeadlines {
+    /** By then no answer from before the deadline is fresh. */
+    private static final long RETENTION_MILLIS = 2_000;
+
+    /** Leaves the deadline's block some time within the shortest age limit. */
+    private static final int MIN_PROBE_LEAD_MILLIS = 72;
+
+    private static final int PROBE_LEAD_STEP_MILLIS = 8;
+    private static final long NOT_STARTED = 0;
+
+    private final LongPredicate isSharedByManyRounds;
+    private final RoundTrips roundTrips;
+
+    /** By deadline: the time of the first block that could evaluate its rounds. */
+    private final NavigableMap<Long, Long> startMillisByDeadline = new TreeMap<>();
+
+    CommonDeadlines(List<CommonDeadlineRow> rows, LongPredicate isSharedByManyRounds, RoundTrips roundTrips) {
+        this.isSharedByManyRounds = isSharedByManyRounds;
+        this.roundTrips = roundTrips;
+        rows.forEach(row -> startMillisByDeadline.put(row.getDeadlineMillis(), row.getStartMillis()));
+    }
+
+    /** Takes the deadline of a round that plans its early requests. */
+    void addIfCommon(long deadlineMillis) {
+        if (!contains(deadlineMillis) && isSharedByManyRounds.test(deadlineMillis)) {
+            startMillisByDeadline.put(deadlineMillis, NOT_STARTED);
+        }
+    }
+
+    boolean contains(long deadlineMillis) {
+        return !startMillisByDeadline.isEmpty() && startMillisByDeadline.containsKey(deadlineMillis);
+    }
+
+    boolean hasPassedDeadline(long nowMillis) {
+        return startMillisByDeadline.floorKey(nowMillis) != null;
+    }
+
+    /** Returns for how long a round with this deadline has waited behind others for its first evaluation. */
+    long getBacklogMillis(long deadlineMillis, long nowMillis) {
+        long startMillis = startMillisByDeadline.getOrDefault(deadlineMillis, NOT_STARTED);
+        return startMillis == NOT_STARTED ? 0 : nowMillis - startMillis;
+    }
+
+    /** Call it before the round timers of each block that fires them. */
+    public void advanceTime(long nowMillis, PeerProbes probes) {
+        if (startMillisByDeadline.isEmpty()) {
+            return;
+        }
+        startMillisByDeadline.headMap(nowMillis - RETENTION_MILLIS).clear();
+        startMillisByDeadline
+                .headMap(nowMillis, /* inclusive= */ true)
+                .replaceAll((_, startMillis) -> startMillis == NOT_STARTED ? nowMillis : startMillis);
+        Long deadlineMillis = startMillisByDeadline.higherKey(nowMillis);
+        if (deadlineMillis != null) {
+            for (String peerId : probes.listProbedPeers()) {
+                long probeMillis = getProbeMillis(deadlineMillis, peerId);
+                if (probeMillis <= nowMillis) {
+                    probes.requestProbeSince(peerId, probeMillis);
+                }
+            }
+        }
+    }
+
+    public long getNextTimerMillis(long lastBlockMillis, PeerProbes probes) {
+        Long deadlineMillis = startMillisByDeadline.higherKey(lastBlockMillis);
+        return deadlineMillis == null
+                ? TimerQueue.NEVER
+                : probes.listProbedPeers().stream()
+                        .mapToLong(peerId -> getProbeMillis(deadlineMillis, peerId))
+                        .filter(probeMillis -> probeMillis > lastBlockMillis)
+                        .min()
+                        .orElse(TimerQueue.NEVER);
+    }
+
+    public List<CommonDeadlineRow> toRows() {
+        return startMillisByDeadline.entrySet().stream()
+                .map(entry -> CommonDeadlineRow.newBuilder()
+                        .setDeadlineMillis(entry.getKey())
+                        .setStartMillis(entry.getValue())
+                        .build())
+                .toList();
+    }
+
+    /** The lead is longer than one round's, because an answer that misses the deadline delays all of the rounds. */
+    private long getProbeMillis(long deadlineMillis, String peerId) {
+        int leadMillis = roundTrips.getLeadMillis(peerId) * 3 / 2;
+        return deadlineMillis - Math.max(MIN_PROBE_LEAD_MILLIS, leadMillis - leadMillis % PROBE_LEAD_STEP_MILLIS);
+    }
+}

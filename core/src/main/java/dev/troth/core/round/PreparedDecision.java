@@ -1,0 +1,72 @@
+package dev.troth.core.round;
+
+import dev.troth.core.closing.Forecast;
+import dev.troth.core.closing.HomeContext;
+import dev.troth.core.rules.Feature;
+import dev.troth.proto.RoundDecided;
+import dev.troth.proto.RoundEvent;
+import org.jspecify.annotations.Nullable;
+
+/** A round's {@link Forecast} with its messages. The round drops it when a pledge changes, and nothing stores it. */
+public final class PreparedDecision {
+    /** A larger round would delay the next block, for a result that one more pledge discards. */
+    private static final int MAX_WORK_AHEAD = 20_000;
+
+    private final Forecast forecast;
+    private final OutcomeMessages messages;
+
+    private PreparedDecision(RoundActor round, Forecast forecast) {
+        this.forecast = forecast;
+        messages = new OutcomeMessages(round, forecast.getDecision());
+    }
+
+    /** Prepares the decision of an open round that has none, and returns the work done, in pledges. */
+    public static int prepareAhead(RoundActor round) {
+        int work = RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
+        if (!round.isOpen()
+                || round.findPreparedDecision() != null
+                || !round.getRules().has(Feature.GRANT_CLOSING)
+                || work > MAX_WORK_AHEAD) {
+            return 1;
+        }
+        prepareDecision(round);
+        return work;
+    }
+
+    /** Returns the round's next event if that is the forecast decision, and otherwise null. */
+    static @Nullable RoundEvent findEvent(RoundActor round, HomeContext home) {
+        if (!round.isClosingWithGrants()) {
+            return null;
+        }
+        // Ordinary rounds take this path too, so that it is compiled before the first common deadline.
+        if (round.findPreparedDecision() == null && Forecast.isApplicable(round, home)) {
+            prepareDecision(round);
+        }
+        PreparedDecision prepared = round.findPreparedDecision();
+        return prepared == null ? null : prepared.forecast.findEvent(round, home);
+    }
+
+    /** Returns the messages of the round's {@code decision}, and drops what was prepared. */
+    static OutcomeMessages takeMessages(RoundActor round, RoundDecided decision) {
+        PreparedDecision prepared = round.findPreparedDecision();
+        round.setPreparedDecision(null);
+        return prepared != null && prepared.hasMessagesOf(decision)
+                ? prepared.messages
+                : new OutcomeMessages(round, decision);
+    }
+
+    int getPledgeCount() {
+        return forecast.getDecision().getDispositions().getNumbersCount();
+    }
+
+    private boolean hasMessagesOf(RoundDecided decision) {
+        RoundDecided expected = forecast.getDecision();
+        return expected.getDispositions().equals(decision.getDispositions())
+                && expected.getConditionInputsList().equals(decision.getConditionInputsList());
+    }
+
+    private static void prepareDecision(RoundActor round) {
+        Forecast forecast = Forecast.compute(round);
+        round.setPreparedDecision(forecast == null ? null : new PreparedDecision(round, forecast));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.ADMIN;
+import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createSubmit;
+import static dev.troth.core.machine.Requests.createWithdraw;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Command;
+import dev.troth.proto.Event;
+import dev.troth.proto.PledgeTerms;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The first rounds of a home share one deadline. A one-way trip takes 30 ms, and north is a bystander. */
+class CommonDeadlineTest extends Scenario {
+    private static final int ROUND_COUNT = 4;
+
+    /** Empty rounds that make the deadline common, and precede the others. */
+    private static final int EMPTY_ROUND_COUNT = 252;
+
+    CommonDeadlineTest() {
+        super(Rules.NEWEST);
+    }
+
+    @BeforeEach
+    void openRounds() {
+        federation.disableJitter();
+        putResources(10_000, "home:plant", "east:plant", "west:plant");
+        List<String> audience = List.of("east", "north", "west");
+        federation.executeCommands(
+                "home",
+                OPERATOR,
+                createCommands(index ->
+                        createOpen("home:r" + index, createRoundTerms(30).addAllAudience(audience))));
+        federation.executeCommands(
+                "home",
+                OPERATOR,
+                IntStream.range(0, EMPTY_ROUND_COUNT)
+                        .mapToObj(index -> createOpen(
+                                "home:empty" + index, createRoundTerms(1).addAudience("home")))
+                        .toList());
+        federation.runFor(100);
+        pledgeToAll("home", createShared("home:plant", 10));
+        pledgeToAll("east", createFirm("east:plant", 10));
+        pledgeToAll("west", createShared("west:plant", 10));
+    }
+
+    @AfterEach
+    void checkPromises() throws VerificationException {
+        federation.runUntil(DEADLINE + 30_000);
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void finalizesEveryRoundInTheBlockOfTheFirstDeadline() {
+        federation.runUntil(DEADLINE);
+
+        assertThat(listFinalizations()).hasSize(ROUND_COUNT);
+        assertThat(listFinalizations().stream().map(Event::getHeight).distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void followsPledgesThatChangeAfterTheDecisionWasPrepared() {
+        federation.runUntil(DEADLINE - 35);
+        federation.execute("east", AGENT, createWithdraw("home:r0", "p0"));
+        federation.execute("east", AGENT, createSubmit("home:r1", "last", createFirm("east:plant", 5)));
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound("home:r0").getShortfallKw()).isEqualTo(10);
+        assertThat(getRound("home:r1").getCommittedKw()).isEqualTo(35);
+    }
+
+    @Test
+    void needsNoFurtherProbeForRoundsThatWaitedBehindOthers() {
+        runSlowBlocks(300);
+
+        assertThat(listFinalizations()).hasSize(ROUND_COUNT);
+        assertThat(listFinalizations().getLast().getTimeMillis()).isGreaterThanOrEqualTo(DEADLINE + 200);
+        assertThat(federation.getOrganization("home").events)
+                .noneMatch(event -> event.getRound().hasReadinessChanged());
+    }
+
+    @Test
+    void probesAgainIfTheHomeWasPausedAtTheDeadline() {
+        federation.runUntil(DEADLINE - 1);
+        federation.pause("home", DEADLINE + 300);
+        federation.isolate("east", DEADLINE + 2_000);
+
+        federation.runUntil(DEADLINE + 1_999);
+
+        assertThat(listFinalizations()).isEmpty();
+    }
+
+    /** Gives the home one block every 50 ms, each with the timer work of 60 empty rounds. */
+    private void runSlowBlocks(long durationMillis) {
+        federation.runUntil(DEADLINE - 1);
+        federation.getOrganization("home").blockCustomizer = block -> block.setTimerWork(600);
+        federation.pause("home", DEADLINE + durationMillis + 1);
+        for (long offsetMillis = 0; offsetMillis <= durationMillis; offsetMillis += 50) {
+            federation.runUntil(DEADLINE + offsetMillis);
+            federation.executeCommands("home", ADMIN, List.of());
+        }
+    }
+
+    private List<Event> listFinalizations() {
+        return federation.getOrganization("home").events.stream()
+                .filter(event -> event.getRound().getDecided().getSummary().getStatus() == ROUND_STATUS_FINALIZED)
+                .toList();
+    }
+
+    private void pledgeToAll(String ownerId, PledgeTerms.Builder terms) {
+        federation.executeCommands(
+                ownerId, AGENT, createCommands(index -> createSubmit("home:r" + index, "p" + index, terms)));
+    }
+
+    private static List<Command> createCommands(IntFunction<Command> createCommand) {
+        return IntStream.range(0, ROUND_COUNT).mapToObj(createCommand).toList();
+    }
+}
