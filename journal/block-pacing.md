@@ -86,3 +86,23 @@ No fixed interval was better at both ends, and the adaptive one needs no setting
   Eight full blocks in flight carry 40 MB/s of each at a latency of 50 ms.
 - **Forwarding is paced too.** A frame costs about as much as tens of commands, so a follower waits up to 2 ms between
   forwards, in proportion to its load. A command is serialized once, and everything after that is per batch.
+
+## After blocks became faster
+
+[Two hops and one sync](two-hops-one-sync.md) made 16% more blocks, because the interval follows the latency. At 1,000 pledges/s on loopback, an
+organization proposed about 465 a second, 250 of them only for commands and offers.
+
+`LatencyExperiment 4 5,3,3,3 1000` with `-Dseconds=10`, seeds 1 and 2, medians in virtual ms:
+
+| Interval for commands and offers | Blocks a pledge | Acknowledgement | Effect |
+| --- | --- | --- | --- |
+| The latency | 0.79, 0.79 | 76.6, 76.4 | 41.1, 42.6 |
+| 1.5 times the latency | 0.64, 0.65 | 79.2, 79.2 | 40.8, 41.7 |
+| At least 10 ms | 0.64, 0.66 | 79.0, 79.0 | 40.3, 41.9 |
+| **At least 10 ms from 64 KiB/s** | 0.77, 0.77 | 77.0, 77.0 | 40.4, 42.2 |
+
+The effect does not depend on the rule. A factor still yields hundreds of blocks a second on loopback, and a plain minimum would limit one client's
+sequential writes to 100 a second (both by reasoning). So a lightly loaded organization keeps the lower latency, and only a busy one saves blocks.
+
+**Deadlines and outcomes** still waited for the load term, up to 6 ms. Exempting them entirely would, by arithmetic, make over 1,000 blocks a second at
+70,000 pledges/s. They now wait only after 16 of their blocks have exceeded the load term's rate.

@@ -33,6 +33,12 @@ final class BlockPacer {
 
     private static final long MAX_LATENCY_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 
+    /** Without it, faster blocks would only become more frequent, and save no CPU. */
+    private static final long BATCHING_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** 32 KiB/s, about one client's small sequential writes. The batching interval begins here, and is full at twice this. */
+    private static final double MIN_BATCHING_LOAD = 1.0 / 64;
+
     private static final long BACKGROUND_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
     /** One pause delays all uncertified blocks, and must not move the median. */
     private static final int LATENCY_SAMPLE_COUNT = 2 * MAX_UNCERTIFIED_COUNT + 1;
@@ -118,11 +124,13 @@ final class BlockPacer {
      */
     private long computeIntervalNanos(InputPriority priority) {
         double maxNanos = Math.min((double) MAX_LATENCY_INTERVAL_NANOS, FULL_LOAD_INTERVAL_NANOS / load);
+        double batchingNanos = BATCHING_INTERVAL_NANOS * Math.clamp(load / MIN_BATCHING_LOAD - 1, 0, 1);
+        double normalNanos = Math.min(Math.max((double) latencyNanos, batchingNanos), maxNanos);
         double intervalNanos = switch (priority) {
             case IMMEDIATE -> 0;
             case CLOSING -> Math.min(latencyNanos / 2.0, maxNanos);
-            case NORMAL -> Math.min((double) latencyNanos, maxNanos);
-            case BACKGROUND -> Math.max(Math.min((double) latencyNanos, maxNanos), (double) BACKGROUND_INTERVAL_NANOS);
+            case NORMAL -> normalNanos;
+            case BACKGROUND -> Math.max(normalNanos, (double) BACKGROUND_INTERVAL_NANOS);
         };
         return Math.max(loadIntervalNanos, (long) intervalNanos);
     }

@@ -58,6 +58,14 @@ class BlockPacerTest {
     }
 
     @Test
+    void fasterBlocksDoNotBecomeMoreFrequentUnderModerateLoad() {
+        assertThat(certifyBlocks(100, 2_000, ofMillis(6))).isEqualTo(ofMillis(10));
+        assertThat(certifyBlocks(100, 2_000, ofMillis(2))).isEqualTo(ofMillis(10));
+        pacer.onProposed(nowNanos, 2_000, /* full= */ false);
+        assertThat(getDelay(IMMEDIATE)).isZero();
+    }
+
+    @Test
     void aHigherPriorityWaitsLess() {
         certifyBlocks(20, 0, ofMillis(4));
 

@@ -16,7 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +42,10 @@ public final class ArchivedHistory implements BlockHistory {
     private final Map<Long, Certificate> epochEndCertificates = new ConcurrentHashMap<>();
     private volatile @Nullable ChainState chainState;
 
+    private final BlockingQueue<QueuedBlock> queuedBlocks = new LinkedBlockingQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+
     // The archive executor's state.
-    private final List<QueuedBlock> queuedBlocks = new ArrayList<>();
-    private long queuedBytes;
     private long durableHeight = -1;
 
     /** {@code onDurable} is told, on {@code executor}, the height up to which the archive survives power loss. */
@@ -78,13 +82,12 @@ public final class ArchivedHistory implements BlockHistory {
         }
         chainState = block.sealed().getChainState();
         QueuedBlock queued = new QueuedBlock(height, block.archived(), onWritten);
-        executor.execute(() -> {
-            queuedBlocks.add(queued);
-            queuedBytes += queued.block().getSerializedSize();
-            if (queuedBytes >= BlockArchive.FULL_RECORD_SIZE) {
-                writeQueuedBlocks();
-            }
-        });
+        queuedBlocks.add(queued);
+        // A short task for each block would make the pool run the long ones on the publishing thread too.
+        if (queuedBytes.addAndGet(queued.block().getSerializedSize()) >= BlockArchive.FULL_RECORD_SIZE) {
+            queuedBytes.set(0);
+            executor.execute(this::writeQueuedBlocks);
+        }
     }
 
     /** Makes the block that {@link #append} will get next durable, then runs {@code onStored} on the archive executor. */
@@ -190,17 +193,17 @@ public final class ArchivedHistory implements BlockHistory {
     }
 
     private void writeQueuedBlocks() {
+        queuedBytes.set(0);
+        List<QueuedBlock> written = new ArrayList<>();
+        queuedBlocks.drainTo(written);
         // After a restart, the blocks between the checkpoint and the end of the archive are already there.
-        queuedBlocks.stream()
+        written.stream()
                 .filter(queued -> queued.height() <= archive.getHeight())
                 .forEach(queued -> repair.replaceIfDifferent(queued.height(), queued.block()));
-        archive.appendAll(queuedBlocks.stream()
+        archive.appendAll(written.stream()
                 .filter(queued -> queued.height() > archive.getHeight())
                 .map(QueuedBlock::block)
                 .toList());
-        List<QueuedBlock> written = List.copyOf(queuedBlocks);
-        queuedBlocks.clear();
-        queuedBytes = 0;
         for (QueuedBlock queued : written) {
             unwrittenBlocks.remove(queued.height());
             queued.onWritten().run();
