@@ -25,4 +25,8 @@ Polls shared the pool of all reads, so 6,000 idle agents made a replica refuse i
 | The agents' own round closes, filtered | Probe rounds lost within 5 s | 34 of 64 | 15 of 65 |
 | | Last outcome, s | 4.4 | 2.5 |
 
+The remaining losses came from the event loop, which wrote thousands of pages before it read a request. It now writes 8 in a turn. In one later run, with the
+replicas' warm-up too, the filtered case lost 0 of 65. A submitted continuation does not let Netty poll its sockets, and a scheduled one does (`FeedWriterTest`).
+The probe's own effect still waits in that queue, for up to 1.2 s.
+
 The cost: with all 10,000 readers at one replica, the last gets an update after 5 s. The rate is fixed, and not derived from the cores.

@@ -27,6 +27,9 @@ on a host whose other tenants took a tenth of the CPU time, so that 8,000 pledge
 | 300 ms, 256 | 4,173 | 6,389 | 33 of 122 |
 | **150 ms, 128** | 3,860 | 6,355 | 19 of 126 |
 
+One later run of the chosen variant, with the replicas' warm-up, acknowledged 5,190/s of 8,000 and then 9,684/s of 45,000. The probe lost 6 of 142 rounds, and its slowest effect took 2.8 s.
+No run measured the capacity itself, so none shows that 90% of it is reached.
+
 The cost: just below capacity, a long queue absorbs a slow second, and newest first does not. In one earlier pair of runs at 8,000/s, 7,242/s were acknowledged without a window and 4,300 with it.
 
 ## Not built

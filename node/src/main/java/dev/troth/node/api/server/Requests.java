@@ -6,6 +6,8 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.Times;
 import io.netty.buffer.Unpooled;
@@ -88,7 +90,15 @@ final class Requests {
             Context context, CompletionStage<T> future, Consumer<? super T> onSuccess, Consumer<ApiError> onFailure) {
         Futures.onCompletion(
                 future,
-                value -> context.runOnContext(_ -> onSuccess.accept(value)),
+                value -> {
+                    if (value instanceof ResponseQueue.Reserved<?> reserved
+                            && (reserved.message() instanceof ListEffectsResponse
+                                    || reserved.message() instanceof ListRoundUpdatesResponse)) {
+                        FeedWriter.runWrite(context, () -> onSuccess.accept(value));
+                    } else {
+                        context.runOnContext(_ -> onSuccess.accept(value));
+                    }
+                },
                 error -> context.runOnContext(_ -> onFailure.accept(error)));
     }
 }
