@@ -74,4 +74,5 @@ as a token may use once that in the API's pools. One subject leaves a 16th, and 
 
 A commitment records no subject, so a resource's windows count for the last subject that began to pledge it. A pledge is tested against that subject and its own.
 
-Not built: the limit is still 1 GiB at any heap. Deriving it from the leader's logged heap would crash a follower with 8 GiB, which is safe today, so it needs an admin's logged setting.
+The limit is now the setting `pledge_memory_gib`, which the leader logs in each block. Deriving it from the leader's heap would crash a follower with 8 GiB without any operator's action.
+A replica checks its own setting against its heap, but not the other members'. The limit on resources stays fixed: its refusal is definite, so it must not change with the leader.

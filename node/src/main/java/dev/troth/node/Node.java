@@ -74,6 +74,8 @@ public final class Node {
                         files::readSigningKeys,
                         config.getAdminToken(),
                         Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())))
+                .withPledgeMemory(
+                        config.getPledgeMemoryGib(), Runtime.getRuntime().maxMemory())
                 .withMaxRules(files.getMaxRules());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());

@@ -43,9 +43,16 @@ final class EscrowMemory {
 
     private long resourceBytes;
     private long pledgeBytes;
+    private long maxPledgeBytes;
 
     EscrowMemory(EscrowLimits limits) {
         this.limits = limits;
+        maxPledgeBytes = limits.maxPledgeBytes();
+    }
+
+    /** A limit below what is charged only refuses new pledges. */
+    void scalePledgeLimit(int factor) {
+        maxPledgeBytes = limits.maxPledgeBytes() * Math.max(1, factor);
     }
 
     /** @param recordLength of the name and the options, whose array grows by doubling */
@@ -112,11 +119,11 @@ final class EscrowMemory {
     /** Returns why {@code subject} cannot add a pledge in {@code window}, or null. */
     @Nullable
     ApiError checkPledge(ResourceActor resource, String subject, Window window, boolean isShared) {
-        if (pledgeBytes >= limits.maxPledgeBytes()) {
+        if (pledgeBytes >= maxPledgeBytes) {
             return ApiErrors.create(
                     ERROR_CODE_OVERLOADED,
                     "this organization's commitments and its pledges in unfinished rounds have reached the limit of "
-                            + limits.maxPledgeBytes() + " bytes of memory");
+                            + maxPledgeBytes + " bytes of memory");
         }
         Holdings holdings = resource.getHoldings();
         SharedClaims claims = holdings.getClaims();
@@ -145,7 +152,7 @@ final class EscrowMemory {
 
     /** Returns whether so little is free that a subject can have reached its share. */
     boolean isScarce(long remainingHeapBytes) {
-        return pledgeBytes > SHARE_OF_FREE_BYTES * getFreePledgeBytes(remainingHeapBytes);
+        return pledgeBytes / SHARE_OF_FREE_BYTES > getFreePledgeBytes(remainingHeapBytes);
     }
 
     /**
@@ -167,12 +174,12 @@ final class EscrowMemory {
                 : ApiErrors.create(
                         ERROR_CODE_OVERLOADED,
                         "the pledges and commitments of subject=" + subject + " have reached their share of this"
-                                + " organization's limit of " + limits.maxPledgeBytes()
+                                + " organization's limit of " + maxPledgeBytes
                                 + " bytes, or of its heap; the last " + freeBytes + " bytes are for other subjects");
     }
 
     private long getFreePledgeBytes(long remainingHeapBytes) {
-        return Math.max(0, Math.min(remainingHeapBytes, limits.maxPledgeBytes() - pledgeBytes));
+        return Math.max(0, Math.min(remainingHeapBytes, maxPledgeBytes - pledgeBytes));
     }
 
     private long getSubjectWindowCount(String subject) {

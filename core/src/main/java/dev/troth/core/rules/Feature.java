@@ -126,6 +126,8 @@ public enum Feature {
     ELASTIC_OFFER_WINDOW(4),
     /** The last of an organization's memory for pledges is for the subjects that use little. */
     SUBJECT_SHARES(4),
+    /** A block's {@code pledge_memory_gib} sets that memory. */
+    PLEDGE_MEMORY_SETTING(4),
 
     /** A block can have {@code behind_stall}. */
     STALL_BLOCKS(3),

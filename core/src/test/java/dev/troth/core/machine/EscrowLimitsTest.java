@@ -128,6 +128,21 @@ class EscrowLimitsTest extends ResourceScenario {
     }
 
     @Test
+    void followsTheLimitThatEachBlockLogs() {
+        String roundId = openRound(createWindow(1, 2), HOUR);
+        int defaultCount = fillRound(roundId, "first", createFirm(BATTERY, 1));
+
+        federation.getOrganization("east").pledgeMemoryGib = 2;
+        submitAccepted(roundId, "raised", createFirm(BATTERY, 1));
+        federation.getOrganization("east").pledgeMemoryGib = 0;
+
+        assertThat(defaultCount).isBetween(200, 260);
+        assertThat(getRefusal(submitPledge(roundId, "lowered", createFirm(BATTERY, 1)))
+                        .getCode())
+                .isEqualTo(ERROR_CODE_OVERLOADED);
+    }
+
+    @Test
     void chargesAPledgeForItsCondition() {
         PledgeTerms.Builder terms = createFirm(BATTERY, 1);
         for (int index = 0; index < 200; index++) {

@@ -67,6 +67,8 @@ final class TestOrganization {
     /** What the leader's heap allows, from rules version 3. */
     long maxChargedBytes = Long.MAX_VALUE;
 
+    int pledgeMemoryGib;
+
     /** How far the organization's clock is ahead of the federation's. */
     long clockOffsetMillis;
 
@@ -125,6 +127,7 @@ final class TestOrganization {
         if (rules.has(Feature.FLOW_CONTROL)) {
             builder.setMaxChargedBytes(maxChargedBytes);
         }
+        builder.setPledgeMemoryGib(pledgeMemoryGib);
         blockCustomizer.accept(builder);
         Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
         PreparedInput input = machine.prepare(height, block, deliveries, storedHeight);

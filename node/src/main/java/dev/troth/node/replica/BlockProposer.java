@@ -409,6 +409,9 @@ final class BlockProposer {
         if (rules.has(Feature.FLOW_CONTROL)) {
             block.setMaxChargedBytes(heap.getMaxChargedBytes());
         }
+        if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
+            block.setPledgeMemoryGib(config.pledgeMemoryGib());
+        }
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);

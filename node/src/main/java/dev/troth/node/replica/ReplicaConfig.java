@@ -17,6 +17,7 @@ import java.util.function.Supplier;
  * @param signingKeys called again whenever the current key set names a key that the replica has not loaded
  * @param adminToken recorded by the organization's first block, and ignored afterwards
  * @param maxRules the newest version that this replica lets its organization activate
+ * @param pledgeMemoryGib what this replica logs in its blocks as {@code pledge_memory_gib}
  */
 public record ReplicaConfig(
         Federation federation,
@@ -26,7 +27,8 @@ public record ReplicaConfig(
         RegisterToken adminToken,
         Duration minBlockInterval,
         LogOptions logOptions,
-        Rules maxRules) {
+        Rules maxRules,
+        int pledgeMemoryGib) {
 
     /** Uses the default sizes for the Raft log, and allows the newest rules. */
     public ReplicaConfig(
@@ -44,12 +46,40 @@ public record ReplicaConfig(
                 adminToken,
                 minBlockInterval,
                 LogOptions.DEFAULT,
-                Rules.NEWEST);
+                Rules.NEWEST,
+                /* pledgeMemoryGib= */ 0);
     }
 
     public ReplicaConfig withMaxRules(Rules rules) {
         return new ReplicaConfig(
-                federation, organizationId, replicaId, signingKeys, adminToken, minBlockInterval, logOptions, rules);
+                federation,
+                organizationId,
+                replicaId,
+                signingKeys,
+                adminToken,
+                minBlockInterval,
+                logOptions,
+                rules,
+                pledgeMemoryGib);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code gib} exceeds the default, and {@code heapBytes} cannot hold it. */
+    public ReplicaConfig withPledgeMemory(int gib, long heapBytes) {
+        long maxGib = Math.max(1, new HeapBudget(heapBytes).getMaxChargedBytes() >> 30);
+        if (Integer.toUnsignedLong(gib) > maxGib) {
+            throw new IllegalArgumentException("pledge_memory_gib=" + Integer.toUnsignedString(gib) + " exceeds the "
+                    + maxGib + " GiB that this replica's heap of " + (heapBytes >> 20) + " MiB allows");
+        }
+        return new ReplicaConfig(
+                federation,
+                organizationId,
+                replicaId,
+                signingKeys,
+                adminToken,
+                minBlockInterval,
+                logOptions,
+                maxRules,
+                gib);
     }
 
     public Rules getInitialRules() {

@@ -259,7 +259,8 @@ class ReleasedDataTest {
                             Identities.createAdminToken(organizationId),
                             Duration.ZERO,
                             LOG_OPTIONS,
-                            Rules.NEWEST));
+                            Rules.NEWEST,
+                            /* pledgeMemoryGib= */ 0));
             replicas.add(replica);
             serviceByOrganization.put(organizationId, new TrothService(environment, replica));
             replica.start();
