@@ -8,6 +8,7 @@ Polls shared the pool of all reads, so 6,000 idle agents made a replica refuse i
 ## Design
 
 - A call with `wait` is charged to its own pool. That pool and the one of connections grow with the free heap, up to fourfold.
+  The growth is for small holders only. At first one connection could take half of it, which `AbandonedCallTest` caught.
 - A replica answers 2,000 polls of the round feed a second. A poll that waits for its turn collects more updates, so the cost is flat and the delay grows with the readers.
   Topics take turns, so a filtered reader does not wait for the unfiltered ones. A full page, and a poll at the end of its `wait`, are not paced.
 - A woken poll resumes at the block that woke it. The last 1,024 updates stay in memory after their checkpoint.

@@ -122,7 +122,7 @@ final class AccessControl {
                                 polls,
                                 caller,
                                 Permission.READ,
-                                RequestCosts.POLL_COST,
+                                RequestCosts.REQUEST_COST,
                                 0,
                                 () -> readUnderLease(caller, () -> read.apply(response))),
                 response::complete,

@@ -15,11 +15,15 @@ import java.util.function.Supplier;
  * half of the capacity, each of n busy tokens gets 1/(n+1), and the last share stays free for every other token.
  */
 final class AdmissionControl {
+    /** A pool grows for the sake of many small holders. What each holds beyond this must fit in the nominal capacity. */
+    private static final long SMALL_HOLDER_BYTES = 64 << 10;
+
     private final String contents;
     private final long capacityBytes;
     private final DoubleSupplier usableFraction;
     private final Map<String, Long> usedBytesByToken = new HashMap<>();
     private long usedBytes;
+    private long largeHolderBytes;
     private long refusedCount;
 
     AdmissionControl(String contents, long capacityBytes) {
@@ -47,6 +51,8 @@ final class AdmissionControl {
         long tokenBytes = usedBytesByToken.getOrDefault(tokenName, 0L) + bytes;
         long usableBytes = (long) (usableFraction.getAsDouble() * (capacityBytes - reservedBytes));
         if (tokenBytes > Math.max(usableBytes, capacityBytes - reservedBytes) - usedBytes - bytes
+                || (tokenBytes > SMALL_HOLDER_BYTES
+                        && tokenBytes > capacityBytes - reservedBytes - largeHolderBytes - bytes)
                 || tokenBytes - bytes > usableBytes - usedBytes) {
             refusedCount++;
             throw ApiErrors.createException(
@@ -55,9 +61,11 @@ final class AdmissionControl {
         }
         usedBytesByToken.put(tokenName, tokenBytes);
         usedBytes += bytes;
+        largeHolderBytes += Math.clamp(tokenBytes - SMALL_HOLDER_BYTES, 0, bytes);
     }
 
     synchronized void release(String tokenName, long bytes) {
+        largeHolderBytes -= Math.clamp(usedBytesByToken.getOrDefault(tokenName, 0L) - SMALL_HOLDER_BYTES, 0, bytes);
         usedBytesByToken.computeIfPresent(tokenName, (_, held) -> held == bytes ? null : held - bytes);
         usedBytes -= bytes;
     }

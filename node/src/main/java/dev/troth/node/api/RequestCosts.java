@@ -11,8 +11,6 @@ import java.util.List;
 public final class RequestCosts {
     static final long REQUEST_COST = 8 << 10;
 
-    /** A long poll, without its stream and its response. */
-    static final long POLL_COST = 6 << 10;
     /** A resource with 1,000 intervals, holders and energy balances; or the federation. */
     static final long VIEW_COST = 256 << 10;
 

@@ -95,7 +95,7 @@ class ApiErrorTest extends AgentScenario {
     void waitingPollsOfManyTokensLeaveCapacityForPledgesAndReads() {
         openRound(Duration.ofHours(1));
         List<CompletableFuture<?>> polls = new ArrayList<>();
-        for (int index = 1; index <= 64_000; index++) {
+        for (int index = 1; index <= 50_000; index++) {
             polls.add(send(
                     getReplica(0),
                     readFeed(createCaller("agent-" + index, Role.ROLE_AGENT), "", 0, Duration.ofSeconds(60))));
@@ -105,7 +105,7 @@ class ApiErrorTest extends AgentScenario {
         }
         simulation.runFor(Duration.ofSeconds(3));
         assertThat(polls).anyMatch(CompletableFuture::isCompletedExceptionally);
-        assertThat(polls.stream().filter(poll -> !poll.isDone()).count()).isGreaterThan(50_000);
+        assertThat(polls.stream().filter(poll -> !poll.isDone()).count()).isGreaterThan(40_000);
         assertThat(await(send(getReplica(0), readFeed(ADMIN, "", 0, Duration.ZERO)))
                         .getNextCursor())
                 .isNotEmpty();
