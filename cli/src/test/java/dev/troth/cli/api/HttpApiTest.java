@@ -342,11 +342,9 @@ class HttpApiTest {
     /** Expected failure: the request should reach the token, which an earlier release may have created. */
     @Tag("known-issue")
     @ParameterizedTest
-    @ValueSource(strings = {"%2E", "%2E%2E"})
-    void findsNoRouteForADotSegmentName(String encodedName) {
-        participant
-                .send("DELETE", "/v1/tokens/" + encodedName, "")
-                .assertError(404, "NOT_FOUND", "no route has this path");
+    @CsvSource({"%2E, 405, method", "%2E%2E, 404, no route has this path"})
+    void findsNoRouteForADotSegmentName(String encodedName, int status, String messagePart) {
+        invalidUrlNamesTheParameter("DELETE", "/v1/tokens/" + encodedName, status, messagePart);
     }
 
     @Test
