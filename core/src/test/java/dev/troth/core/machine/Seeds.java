@@ -4,15 +4,11 @@ import dev.troth.ledger.VerificationException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.stream.LongStream;
 
 /** Runs a seeded test. Set {@code -Dtroth.core.seeds} for a longer run, and {@code -Dtroth.core.seed} to repeat one seed. */
 final class Seeds {
     private static final int MAX_REPORTED_COUNT = 10;
-
-    /** With one thread for each of 32 cores, the largest workloads exhaust a heap of 2 GiB. */
-    private static final long HEAP_BYTES_PER_THREAD = 160 << 20;
 
     interface SeedCheck {
         void checkSeed(long seed) throws VerificationException;
@@ -25,21 +21,15 @@ final class Seeds {
         Long selectedSeed = Long.getLong("troth.core.seed");
         int seedCount = Math.max(defaultCount, Integer.getInteger("troth.core.seeds", 0));
         Map<Long, AssertionError> failures = Collections.synchronizedMap(new TreeMap<>());
-        Runnable checkSeeds =
-                () -> (selectedSeed == null ? LongStream.range(0, seedCount) : LongStream.of(selectedSeed))
-                        .parallel()
-                        .forEach(seed -> {
-                            try {
-                                check.checkSeed(seed);
-                            } catch (AssertionError | RuntimeException | VerificationException e) {
-                                failures.put(seed, new AssertionError("seed=" + seed, e));
-                            }
-                        });
-        Runtime runtime = Runtime.getRuntime();
-        try (var pool = new ForkJoinPool(
-                Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, runtime.availableProcessors()))) {
-            pool.submit(checkSeeds).join();
-        }
+        (selectedSeed == null ? LongStream.range(0, seedCount) : LongStream.of(selectedSeed))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        check.checkSeed(seed);
+                    } catch (AssertionError | RuntimeException | VerificationException e) {
+                        failures.put(seed, new AssertionError("seed=" + seed, e));
+                    }
+                });
         if (!failures.isEmpty()) {
             var error = new AssertionError("failed seeds: " + failures.keySet());
             failures.values().stream().limit(MAX_REPORTED_COUNT).forEach(error::addSuppressed);
