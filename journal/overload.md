@@ -41,3 +41,11 @@ The cost: just below capacity, a long queue absorbs a slow second, and newest fi
 
 A body above 8 KiB was parsed on its event loop, where 64 of them delayed every other connection. One thread now parses them, and tokens take turns.
 Beside 64 senders of conditions with 1,000 leaves, a probe lost 2 of 66 rounds before and 0 of 68 after, in one run each. Its slowest acknowledgement rose from 573 to 815 ms, so that does not show a gain.
+
+## Still open
+
+No fix was attempted for these.
+
+- 900 clients that connected at once all exceeded their timeout of 2 s on 4 busy cores, and a probe lost 1 of 4 rounds. The TLS handshakes on the event loops are the probable cause.
+- 6,720 acknowledgements of pledges with the largest condition took 61 s. The limit on pages of decided rounds between two checkpoints probably sets that rate.
+- A capped round of 300,000 conditional pledges took 2.2 s to close, and a probe lost 2 of 8 rounds. Measured alone, compiling its conditions takes 0.3 to 0.6 s, and the cap rule 0.2 s.
