@@ -106,6 +106,7 @@ public final class StateMachine {
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
+        actors.rounds.getPostponedOutcomes().sendDueOutcomes(timeMillis, input.block.getCheckpoint());
         actors.rounds.getScheduler().endBlock();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
         EscrowOutput pledges = actors.escrow.endBlock();
@@ -152,7 +153,10 @@ public final class StateMachine {
                 Math.min(heartbeatMillis, actors.probes.getRefresher().getNextTimerMillis(timeMillis));
         probeMillis =
                 Math.min(probeMillis, actors.rounds.getCommonDeadlines().getNextTimerMillis(timeMillis, actors.probes));
-        return Math.min(probeMillis, Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
+        long outcomeMillis = actors.rounds.getPostponedOutcomes().getNextTimerMillis();
+        return Math.min(
+                Math.min(probeMillis, outcomeMillis),
+                Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
 
     public StateQueries getQueries() {

@@ -106,23 +106,33 @@ final class Announcements {
         streams.broadcast(receivers, round.getId(), announce);
     }
 
-    /** Call it before the outcome is sent. A member retires the round with that message, so it needs no window. */
-    void endRound(RoundActor round) {
-        long bytes = RoundBudget.estimateBytes(round.getTerms());
-        undecidedBytes -= bytes;
+    /**
+     * Call it before the outcome is sent. A member retires the round with that message, so it needs no window.
+     *
+     * @param postponesBystanders whether {@link PostponedOutcomes} will release the bystanders' windows
+     */
+    void endRound(RoundActor round, boolean postponesBystanders) {
+        undecidedBytes -= RoundBudget.estimateBytes(round.getTerms());
+        BitSet owners = round.getPledges().getOwners();
         List<String> memberIds = round.getAudience().getOrganizationIds();
         List<String> uninformedIds = new ArrayList<>(0);
         for (int memberIndex = 0; memberIndex < memberIds.size(); memberIndex++) {
-            FlowWindows windows = findWindows(memberIds.get(memberIndex));
             if (round.getUnannounced().get(memberIndex)) {
                 removeFromBacklog(round, memberIndex);
                 uninformedIds.add(memberIds.get(memberIndex));
-            } else if (windows != null) {
-                windows.removeSentRounds(bytes);
+            } else if (!postponesBystanders || owners.get(memberIndex)) {
+                releaseWindow(round, memberIds.get(memberIndex));
             }
         }
         if (!uninformedIds.isEmpty()) {
             streams.broadcast(uninformedIds, round.getId(), RoundMessages.createAnnounce(round));
+        }
+    }
+
+    void releaseWindow(RoundActor round, String memberId) {
+        FlowWindows windows = findWindows(memberId);
+        if (windows != null) {
+            windows.removeSentRounds(RoundBudget.estimateBytes(round.getTerms()));
         }
     }
 

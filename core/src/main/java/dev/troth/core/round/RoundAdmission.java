@@ -172,13 +172,15 @@ public final class RoundAdmission {
         if (event.hasOpened()) {
             budget.addRound(round.getTerms());
             chargeOpener(round, 1);
-        } else if (event.hasDecided()) {
-            announcements.endRound(round);
         } else if (event.hasSettled()) {
             budget.removeRound(round.getTerms());
             chargeOpener(round, -1);
             offerBudget.removeRound(round);
         }
+    }
+
+    Announcements getAnnouncements() {
+        return announcements;
     }
 
     void announceRound(RoundActor round, StreamMessage announce) {

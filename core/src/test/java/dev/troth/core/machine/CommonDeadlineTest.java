@@ -6,10 +6,12 @@ import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.createWithdraw;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +107,35 @@ class CommonDeadlineTest extends Scenario {
         federation.runUntil(DEADLINE + 1_999);
 
         assertThat(listFinalizations()).isEmpty();
+    }
+
+    @Test
+    void informsABystanderAfterTheParticipants() {
+        decideWithoutACheckpoint();
+        federation.isolate("east", DEADLINE + 1_000);
+
+        federation.runUntil(DEADLINE + 30);
+        assertThat(getRound("west", "home:r0").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound("north", "home:r0").getStatus()).isNotEqualTo(ROUND_STATUS_FINALIZED);
+
+        federation.runUntil(DEADLINE + 430);
+        assertThat(getRound("north", "home:r0").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void sendsABystanderTheOutcomeBeforeANotice() {
+        decideWithoutACheckpoint();
+        federation.execute("home", AGENT, createResponse("home:p0", EFFECT_RESPONSE_DECLINED));
+
+        federation.runUntil(DEADLINE + 30);
+
+        assertThat(getRound("north", "home:r0").getRemainingKw()).isEqualTo(20);
+    }
+
+    private void decideWithoutACheckpoint() {
+        federation.runUntil(DEADLINE - 1);
+        federation.disableCheckpointsUntil(DEADLINE + 1_000);
+        federation.runUntil(DEADLINE);
     }
 
     /** Gives the home one block every 50 ms, each with the timer work of 60 empty rounds. */

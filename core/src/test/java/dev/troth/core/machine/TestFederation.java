@@ -60,6 +60,7 @@ final class TestFederation {
     private UnaryOperator<List<ByteString>> corruption = UnaryOperator.identity();
     private long nowMillis = START;
     private long batchCount;
+    private long firstCheckpointMillis;
     private boolean hasJitter = true;
 
     TestFederation(long seed, String... organizationIds) {
@@ -146,6 +147,10 @@ final class TestFederation {
     /** Gives each later one-way trip 30 ms, so that runs with different messages have comparable times. */
     void disableJitter() {
         hasJitter = false;
+    }
+
+    void disableCheckpointsUntil(long untilMillis) {
+        firstCheckpointMillis = untilMillis;
     }
 
     /** Rewrites each later batch between two organizations, as if its sender were faulty. */
@@ -271,8 +276,11 @@ final class TestFederation {
     private BlockOutput executeBlock(
             String id, List<Delivery> deliveries, List<CommandBatch> batches, boolean checkpoint) {
         TestOrganization organization = organizations.get(id);
-        BlockOutput output =
-                organization.executeBlock(nowMillis + organization.clockOffsetMillis, deliveries, batches, checkpoint);
+        BlockOutput output = organization.executeBlock(
+                nowMillis + organization.clockOffsetMillis,
+                deliveries,
+                batches,
+                checkpoint && nowMillis >= firstCheckpointMillis);
         for (OutgoingMessages batch : output.outgoing()) {
             if (!batch.receiver().equals(id) && organizations.containsKey(batch.receiver())) {
                 long extraMillis =
