@@ -16,6 +16,21 @@ tests:
               summary: north has a leader, but no ready replica
               description: Its rounds may not close. GET /v1/status gives the wait_reason.
 
+  - name: a missing copy alerts only while no replica counts them all
+    interval: 1m
+    input_series:
+      - {series: 'troth_missing_copies{organization="north",instance="a"}', values: 2x6}
+      - {series: 'troth_missing_copies{organization="north",instance="b"}', values: 0 0 0 1x3}
+    alert_rule_test:
+      - {alertname: TrothMissingCopies, eval_time: 2m, exp_alerts: []}
+      - alertname: TrothMissingCopies
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {organization: north, severity: warning}
+            exp_annotations:
+              summary: north has fewer complete copies of its history than members
+              description: Erase no disk. GET /v1/status lists the members that are incomplete or not reporting.
+
   - name: a late effect alerts after an outage, and not again when a restart re-executes it
     interval: 10m
     input_series:

@@ -10,6 +10,14 @@ groups:
           summary: "{{ $labels.instance }} is down or not ready"
           description: "GET /v1/status gives the wait_reason."
 
+      - alert: TrothMissingCopies
+        expr: min by (organization) (troth_missing_copies) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.organization }} has fewer complete copies of its history than members"
+          description: "Erase no disk. GET /v1/status lists the members that are incomplete or not reporting."
+
       - alert: TrothNoLeader
         expr: max by (organization) (troth_leader or 0 * up{job="troth"}) == 0
         for: 15s

@@ -59,3 +59,11 @@ blocks, in a replay too, pays for a digest that they do not use.
 - The first scan of a RocksDB store read packs by key range, and took the batch counter's two keys for packs. Every test passed,
   the one with released data too. The upgrade of real processes failed at its first replica.
 - The digest's old row turned out to be needed for another purpose: see [rules-upgrade.md](rules-upgrade.md#a-release-that-is-too-old).
+
+## Version 4: two sums
+
+A replica must verify the live state without the history ([state-transfer.md](state-transfer.md)), so each has its own sum. The same change makes the digest cheaper:
+a live row is one entry, hashed as it is stored, and so is a pack of about 90 names. That makes the bytes of those rows part of the rules again.
+
+Rows of the history keep version 2's entries. Any other encoding would need a pass over the whole history at the activation, or a mark in each row. Packs do have such a mark,
+their first key. Leaving names out of the digest, as bf289fd did, saves little more, and a diverged index would go unnoticed. Before version 4, live rows are hashed both ways, and a start reads them once more.

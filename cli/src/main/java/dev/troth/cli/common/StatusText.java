@@ -72,6 +72,11 @@ public final class StatusText {
             }
         }
         List<String> clauses = new ArrayList<>();
+        // Release 0.3.0 has no count.
+        if (status.getCompleteCopyCount() > 0 && status.getCompleteCopyCount() < status.getMembersCount()) {
+            clauses.add(status.getCompleteCopyCount() + " of " + status.getMembersCount()
+                    + " members have a complete copy");
+        }
         if (!unreachableIds.isEmpty()) {
             clauses.add("cannot reach " + String.join(", ", unreachableIds));
         }

@@ -15,13 +15,20 @@ import org.jspecify.annotations.Nullable;
  * each may run on its own thread, ahead of the next.
  */
 public final class BlockExecutor {
-    private final @Nullable ChainState loadedChainState;
-    private final long loadedNextTimerMillis;
-    private final BlockVerifier verifier;
-    private final StateMachine machine;
-    private final BlockSealer sealer;
+    private final StateReader store;
+    private @Nullable ChainState loadedChainState;
+    private long loadedNextTimerMillis;
+    private BlockVerifier verifier;
+    private StateMachine machine;
+    private BlockSealer sealer;
 
     private BlockExecutor(StateReader store) {
+        this.store = store;
+        loadCheckpoint();
+    }
+
+    /** Continues from the checkpoint that the store has now. No block may be in any stage. */
+    public void loadCheckpoint() {
         loadedChainState = ChainRows.readChainState(store);
         verifier = new BlockVerifier(loadedChainState, store);
         machine = StateMachine.load(store);

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.digest.StateSumTracker;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.state.Table;
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.Packs;
 import dev.troth.core.store.RowSource;
 import dev.troth.ledger.hash.HashDomain;
 import dev.troth.ledger.hash.Hasher;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +60,10 @@ public final class Checkpoint {
     private synchronized Encoded encode() {
         if (encoded == null) {
             List<EncodedRow> rows = collectRows();
-            EncodedRow sumRow = sumTracker.applyCheckpoint(height, rows);
+            if (rules.has(Feature.LIVE_STATE_DIGEST)) {
+                addPackHeaders(rows);
+            }
+            EncodedRow sumRow = sumTracker.applyCheckpoint(height, rules, rows);
             ByteString chained = Hashes.ZERO;
             if (!rules.has(Feature.WHOLE_STATE_DIGEST)) {
                 chained = computeChainedDigest(rows);
@@ -86,6 +92,19 @@ public final class Checkpoint {
             distinct.add(row);
         }
         return distinct;
+    }
+
+    private void addPackHeaders(List<EncodedRow> rows) {
+        int packCount = 0;
+        for (int index = 0; index < rows.size(); index++) {
+            EncodedRow row = rows.get(index);
+            if (Packs.isPacked(row.key())) {
+                byte[] header = Table.PACK_HEADER.getKey("", height, packCount++);
+                rows.set(
+                        index,
+                        new EncodedRow(row.key(), Packs.prependKey(header, Objects.requireNonNull(row.value()))));
+            }
+        }
     }
 
     private ByteString computeChainedDigest(List<EncodedRow> rows) {

@@ -1,7 +1,6 @@
 package dev.troth.core.digest;
 
 import dev.troth.core.store.EncodedRow;
-import dev.troth.core.store.Packs;
 import java.util.Arrays;
 import java.util.List;
 
@@ -26,7 +25,7 @@ final class CheckpointEntries {
         this.height = height;
         int keyBytes = 0;
         for (EncodedRow row : rows) {
-            keyBytes = Math.addExact(keyBytes, Packs.isPacked(row.key()) ? 0 : row.key().length);
+            keyBytes = Math.addExact(keyBytes, row.key().length);
         }
         keys = new byte[keyBytes];
         hashes = new EntryHashes(rows.size() + rows.size() / 2);

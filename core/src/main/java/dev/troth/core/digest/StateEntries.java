@@ -51,8 +51,13 @@ final class StateEntries {
             case PLEDGE_PAGE -> hashPledgeRow(participations, key, value, PledgePage.CAPACITY, hashes);
             case ACCEPTED_PLEDGE_CHUNK ->
                 hashPledgeRow(rounds, key, value, AcceptedPledgeEncoding.CHUNK_CAPACITY, hashes);
-            case null, default -> hashes.add(beginEntry(key).put(value, 0, value.length));
+            case null, default -> hashWholeRow(key, value, hashes);
         }
+    }
+
+    /** Appends to {@code hashes} the hash of the row as one entry. */
+    void hashWholeRow(byte[] key, byte[] value, EntryHashes hashes) {
+        hashes.add(beginEntry(key).put(value, 0, value.length));
     }
 
     /** The actor's own entry is its row without the field that has its last pledges. */

@@ -1,53 +1,58 @@
 package dev.troth.core.digest;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateReader;
+import dev.troth.ledger.hash.MultisetHash;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances a {@link StateSum} from checkpoint to checkpoint. It does so under every rules version, so that activating the
- * one whose headers carry the sum needs no pass over the state. Thread-safe.
+ * Advances a {@link StateSum} from checkpoint to checkpoint. It also tracks the sums of later rules versions, so that an
+ * activation needs no pass over the state. Thread-safe.
  */
 public final class StateSumTracker {
-    /** The row has the checkpoint's height and the sum. It follows the block executor's other rows. */
-    private static final byte[] SUM_KEY = {0x43};
-
-    /** Most rows that change did so in one of this many previous checkpoints, and need no read from the store. */
-    private static final int MIN_RECENT_COUNT = 2;
-
     private final StateReader store;
-    private final StateSum sum;
+    private final RowSumTracker live;
+    private final RowSumTracker history;
 
-    /** The last checkpoints, newest first. They include all that the store may still lack. */
-    private final Deque<CheckpointEntries> recent = new ArrayDeque<>();
+    /** The live state in the entries of versions 2 and 3. Null from the first checkpoint of version 4. */
+    private @Nullable RowSumTracker undividedLive;
 
-    private final StateEntries entries = new StateEntries();
-    private final EntryHashes removed = new EntryHashes(0);
-    private final EntryHashes added = new EntryHashes(0);
-
-    /** Reads all of {@code store} if its checkpoint, at {@code loadedHeight}, was written by release 0.1.0. */
+    /** Reads the live state if the checkpoint at {@code loadedHeight} precedes version 4, and all rows if release 0.1.0 wrote it. */
     public StateSumTracker(StateReader store, long loadedHeight) {
         this.store = store;
-        ByteBuffer row = readSumRow();
-        if (loadedHeight == 0) {
-            sum = new StateSum();
-        } else if (row != null && row.getLong() == loadedHeight) {
-            sum = StateSum.fromBytes(row);
+        StoredSum stored = StoredSum.readFrom(store);
+        StateSum sum = stored != null && stored.height() == loadedHeight ? stored.sum() : StateSum.computeSum(store);
+        ByteBuffer lanes = sum.lanes().asReadOnlyByteBuffer();
+        RowSum liveSum = RowSum.createLiveSum();
+        RowSum historySum = RowSum.createHistorySum();
+        if (sum.isDivided()) {
+            liveSum.getHash().addAll(MultisetHash.fromBytes(lanes));
+            lanes.position(lanes.position() + MultisetHash.BYTE_COUNT);
         } else {
-            sum = StateSum.computeSum(store);
+            RowSum undividedSum = RowSum.createHistorySum();
+            StateSum.visitRanges(store, StateParts.LIVE_RANGES, row -> {
+                liveSum.addRow(row);
+                undividedSum.addRow(row);
+            });
+            historySum.getHash().removeAll(undividedSum.getHash());
+            undividedLive = new RowSumTracker(store, undividedSum);
         }
+        historySum.getHash().addAll(MultisetHash.fromBytes(lanes));
+        live = new RowSumTracker(store, liveSum);
+        history = new RowSumTracker(store, historySum);
     }
 
     /** Returns the digest of the last applied or loaded checkpoint. */
     public synchronized ByteString getDigest() {
-        return sum.getDigest();
+        return getSum().getDigest();
     }
 
     /**
@@ -56,56 +61,36 @@ public final class StateSumTracker {
      * @param rows with distinct keys in ascending order
      * @return the row to store with them
      */
-    public synchronized EncodedRow applyCheckpoint(long height, List<EncodedRow> rows) {
-        // The store may advance during the reads below, but only by rows that `recent` has too.
-        ByteBuffer storedRow = readSumRow();
-        long storedHeight = storedRow == null ? 0 : storedRow.getLong();
-        while (recent.size() > MIN_RECENT_COUNT && recent.getLast().getHeight() <= storedHeight) {
-            recent.removeLast();
-        }
-        recent.forEach(CheckpointEntries::beginSearch);
-        var written = new CheckpointEntries(height, rows);
+    public synchronized EncodedRow applyCheckpoint(long height, Rules rules, List<EncodedRow> rows) {
+        List<EncodedRow> liveRows = new ArrayList<>();
+        List<EncodedRow> historyRows = new ArrayList<>();
         for (EncodedRow row : rows) {
             if (Packs.isPacked(row.key())) {
-                Packs.visitEntries(Objects.requireNonNull(row.value()), sum::addRow);
+                history.getSum().addRow(row);
             } else {
-                loadPreviousHashes(row.key());
-                hashRow(row.key(), row.value(), added);
-                sum.replaceEntries(removed, added);
-                written.addRow(row.key(), added);
+                (StateParts.isHistoryRow(row.key()) ? historyRows : liveRows).add(row);
             }
         }
-        recent.addFirst(written);
-        byte[] lanes = sum.toBytes();
-        return new EncodedRow(
-                SUM_KEY.clone(),
-                ByteBuffer.allocate(Long.BYTES + lanes.length)
-                        .putLong(height)
-                        .put(lanes)
-                        .array());
-    }
-
-    /** Sets {@link #removed} to the entries of the row before this checkpoint. */
-    private void loadPreviousHashes(byte[] key) {
-        removed.clear();
-        for (CheckpointEntries checkpoint : recent) {
-            if (checkpoint.copyHashes(key, removed)) {
-                return;
-            }
+        StoredSum stored = StoredSum.readFrom(store);
+        long storedHeight = stored == null ? 0 : stored.height();
+        store.prefetchRows(historyRows.stream().map(EncodedRow::key).toList());
+        history.applyRows(height, storedHeight, historyRows);
+        live.applyRows(height, storedHeight, liveRows);
+        if (rules.has(Feature.LIVE_STATE_DIGEST)) {
+            undividedLive = null;
+        } else {
+            Objects.requireNonNull(undividedLive).applyRows(height, storedHeight, liveRows);
         }
-        hashRow(key, store.get(key), removed);
+        return new StoredSum(height, getSum()).toRow();
     }
 
-    /** Sets {@code hashes} to the entries of a row. A null value means that the row does not exist. */
-    private void hashRow(byte[] key, byte @Nullable [] value, EntryHashes hashes) {
-        hashes.clear();
-        if (value != null) {
-            entries.hashEntries(key, value, hashes);
+    private StateSum getSum() {
+        if (undividedLive == null) {
+            return new StateSum(live.getSum().toBytes().concat(history.getSum().toBytes()));
         }
-    }
-
-    private @Nullable ByteBuffer readSumRow() {
-        byte[] value = store.get(SUM_KEY);
-        return value == null ? null : ByteBuffer.wrap(value);
+        RowSum total = RowSum.createHistorySum();
+        total.getHash().addAll(undividedLive.getSum().getHash());
+        total.getHash().addAll(history.getSum().getHash());
+        return new StateSum(total.toBytes());
     }
 }

@@ -153,6 +153,8 @@ public enum Feature {
     NOTICE_LOWER_BOUND(4),
     /** Applied and Activated list the effects that were not issued, so a bundle shows the state of each. */
     CERTIFIED_ISSUANCE(4),
+    /** The state digest has one sum for the live state and one for the history, so each can be verified alone. */
+    LIVE_STATE_DIGEST(4),
 
     /** A revoked token admits no organization, although the API accepted the command before the revocation. */
     AUTHENTICATED_ADMISSIONS(3),

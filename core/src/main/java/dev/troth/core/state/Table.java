@@ -47,7 +47,9 @@ public enum Table {
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),
-    DECIDED_ROUND(0x31);
+    DECIDED_ROUND(0x31),
+    /** From rules version 4, the first entry of each pack. It tells that the state digest covers the pack as one entry. */
+    PACK_HEADER(0x3F);
 
     private static final int MAX_KEYS_PER_READ = 256;
     private static final @Nullable Table[] BY_PREFIX = new Table[1 << Byte.SIZE];
@@ -160,6 +162,7 @@ public enum Table {
 
     /** Returns those of {@code ids} that have a row. It reads a repeated id once, and holds one value at a time. */
     public Set<String> findExistingIds(StateReader store, List<String> ids) {
+        store.prefetchRows(ids.stream().map(this::getKey).toList());
         return ids.stream()
                 .distinct()
                 .filter(id -> store.get(getKey(id)) != null)

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, for tests and the simulation. */
-public final class MemoryStateStore implements StateStore {
+public final class MemoryStateStore implements StateStore, StateSnapshot {
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<byte[]> packs = new ArrayList<>();
 
     @Override
     public synchronized byte @Nullable [] get(byte[] key) {
@@ -36,12 +36,27 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
-    public synchronized void visitPackedEntries(Consumer<EncodedRow> visitor) {
-        values.forEach((key, value) -> {
-            if (Packs.isPacked(key)) {
-                visitor.accept(new EncodedRow(key, value));
-            }
-        });
+    public synchronized long getPackCount() {
+        return packs.size();
+    }
+
+    @Override
+    public synchronized byte[] readPack(long packNumber) {
+        return packs.get(Math.toIntExact(packNumber));
+    }
+
+    @Override
+    public synchronized MemoryStateStore openSnapshot() {
+        var copy = new MemoryStateStore();
+        copy.values.putAll(values);
+        copy.packs.addAll(packs);
+        return copy;
+    }
+
+    @Override
+    public synchronized void clear() {
+        values.clear();
+        packs.clear();
     }
 
     @Override
@@ -57,6 +72,7 @@ public final class MemoryStateStore implements StateStore {
             if (value == null) {
                 values.remove(row.key());
             } else if (Packs.isPacked(row.key())) {
+                packs.add(value);
                 Packs.visitEntries(value, entry -> values.put(entry.key(), Objects.requireNonNull(entry.value())));
             } else {
                 values.put(row.key(), value);

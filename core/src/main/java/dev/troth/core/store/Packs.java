@@ -31,6 +31,11 @@ public final class Packs {
         return key.length > 0 && (key[0] & 0xF0) == 0x30;
     }
 
+    /** Returns the row that writes {@code pack}. */
+    public static EncodedRow toRow(byte[] pack) {
+        return new EncodedRow(copyKey(pack, 0), pack);
+    }
+
     public static int computeEntrySize(byte[] key, int valueLength) {
         return OVERHEAD_BYTES + key.length + valueLength;
     }
@@ -44,6 +49,15 @@ public final class Packs {
         System.arraycopy(key, 0, pack, offset + 1, key.length);
         INT_VIEW.set(pack, offset + 1 + key.length, valueLength);
         System.arraycopy(value, 0, pack, offset + OVERHEAD_BYTES + key.length, valueLength);
+    }
+
+    /** Returns {@code pack} behind an entry that has {@code key} and an empty value. */
+    public static byte[] prependKey(byte[] key, byte[] pack) {
+        int offset = computeEntrySize(key, 0);
+        byte[] extended = new byte[offset + pack.length];
+        writeEntry(extended, 0, key, pack, 0);
+        System.arraycopy(pack, 0, extended, offset, pack.length);
+        return extended;
     }
 
     /** Returns the offset of the next entry, which is the length of the pack after the last one. */

@@ -1,6 +1,5 @@
 package dev.troth.core.store;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +28,17 @@ public interface StateReader {
             if (page.size() < pageSize) {
                 return;
             }
-            byte[] lastKey = page.getLast().key();
-            pageStart = Arrays.copyOf(lastKey, lastKey.length + 1);
+            pageStart = KeyRange.getSuccessor(page.getLast().key());
         }
     }
 
-    /** Visits every entry of every pack, in no particular order. */
-    void visitPackedEntries(Consumer<EncodedRow> visitor);
+    long getPackCount();
+
+    /** Packs are numbered from 0, in the order in which this store received them. */
+    byte[] readPack(long packNumber);
+
+    /** Announces reads of {@code keys}, none of which is packed, to a store that saves round trips by reading them together. */
+    default void prefetchRows(List<byte[]> keys) {}
 
     /** Returns the same function for the life of the stored data. */
     KeyHasher getKeyHasher();

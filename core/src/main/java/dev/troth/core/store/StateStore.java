@@ -7,6 +7,11 @@ public interface StateStore extends StateReader, AutoCloseable {
     /** Writes {@code rows} atomically. After power loss, the store holds some prefix of the completed writes. */
     void write(List<EncodedRow> rows);
 
+    StateSnapshot openSnapshot();
+
+    /** Deletes every row and pack, atomically. No snapshot may be open. */
+    void clear();
+
     @Override
     void close();
 }

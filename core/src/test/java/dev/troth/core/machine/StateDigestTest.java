@@ -19,6 +19,8 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.digest.RowSum;
+import dev.troth.core.digest.StateParts;
 import dev.troth.core.digest.StateSum;
 import dev.troth.core.rules.UnsupportedRulesException;
 import dev.troth.core.state.Table;
@@ -32,9 +34,11 @@ import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Organization;
 import dev.troth.proto.RoundRow;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +54,7 @@ final class StateDigestTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final MemoryStateStore store = new MemoryStateStore();
     private BlockExecutor executor = BlockExecutor.load(store);
+    private int version4Height = 85;
     private long storedHeight;
     private int pledgeCount;
 
@@ -99,6 +104,7 @@ final class StateDigestTest {
 
     @Test
     void digestCoversEveryRowAndEveryEntryOfAPack() {
+        version4Height = Integer.MAX_VALUE;
         executeAllBlocks();
         ByteString expected = computeDigest();
         List<EncodedRow> rows = store.scan(new byte[] {0}, new byte[] {0x42}, Integer.MAX_VALUE);
@@ -125,6 +131,7 @@ final class StateDigestTest {
 
     @Test
     void digestDoesNotDependOnWhichRowHoldsAPledgeOrARound() {
+        version4Height = Integer.MAX_VALUE;
         executeAllBlocks();
         ByteString expected = computeDigest();
         RoundRow round = Table.RETIRED_ROUND.getRow(store, RoundRow.parser(), "home:r1");
@@ -145,9 +152,32 @@ final class StateDigestTest {
         assertThat(computeDigest()).isEqualTo(expected);
     }
 
+    @Test
+    void eachRowAndPackOfVersion4ChangesOnlyTheSumOfItsPart() {
+        executeAllBlocks();
+        List<EncodedRow> rows = new ArrayList<>(store.scan(new byte[] {0}, new byte[] {0x42}, Integer.MAX_VALUE));
+        rows.removeIf(row -> Packs.isPacked(row.key()));
+        LongStream.range(0, store.getPackCount()).forEach(number -> rows.add(Packs.toRow(store.readPack(number))));
+        RowSum live = RowSum.createLiveSum();
+        RowSum history = RowSum.createHistorySum();
+        rows.forEach(row -> (StateParts.isLive(row.key()) ? live : history).addRow(row));
+
+        for (EncodedRow row : rows) {
+            var damaged = new MemoryStateStore();
+            damaged.write(rows.stream().filter(other -> !other.equals(row)).toList());
+            StateSum sum = StateSum.computeSum(damaged);
+            // The machine's row has the rules version.
+            if (Table.findByKey(row.key()) != Table.MACHINE) {
+                assertThat(sum.hasLiveSum(live)).isEqualTo(!StateParts.isLive(row.key()));
+                assertThat(sum.hasHistorySum(history)).isEqualTo(StateParts.isLive(row.key()));
+            }
+        }
+    }
+
     /** That release would take the store for one of version 1. */
     @Test
     void storeOfVersion2LacksTheRowThatRelease010Requires() {
+        version4Height = Integer.MAX_VALUE;
         executeAllBlocks();
 
         assertThat(store.get(new byte[] {0x42})).isNull();
@@ -155,6 +185,7 @@ final class StateDigestTest {
 
     @Test
     void blockOfAnOlderOrAnUnknownVersionIsNotExecuted() {
+        version4Height = Integer.MAX_VALUE;
         executeAllBlocks();
         executor = BlockExecutor.load(store);
 
@@ -215,7 +246,7 @@ final class StateDigestTest {
         long timeMillis = START + height * BLOCK_MILLIS;
         Block.Builder block = Block.newBuilder()
                 .setTimeMillis(timeMillis)
-                .setRulesVersion(height < ACTIVATION_HEIGHT ? 1 : 2)
+                .setRulesVersion(height < ACTIVATION_HEIGHT ? 1 : height < version4Height ? 2 : 4)
                 .setCheckpoint(height == BLOCK_COUNT || random.nextInt(3) == 0);
         CommandBatch.Builder batch = block.addCommandBatchesBuilder().setCaller(ADMIN);
         if (height == 1) {

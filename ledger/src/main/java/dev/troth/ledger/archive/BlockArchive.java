@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class BlockArchive implements AutoCloseable {
     private final SegmentFiles files;
     private final DamagedHeights damage;
     private final DamageMarkers markers;
+    private final SkipMarker skipMarker;
 
     /** Guards {@code tailFile} against being closed during a sync. Taken after the monitor of this object. */
     private final Object syncLock = new Object();
@@ -56,6 +59,7 @@ public final class BlockArchive implements AutoCloseable {
         files = new SegmentFiles(disk, fileNames);
         damage = new DamagedHeights(blocksPerSegment);
         markers = new DamageMarkers(disk, blocksPerSegment);
+        skipMarker = new SkipMarker(disk, fileNames);
         Segment tail = Segment.fromHeight(1, blocksPerSegment);
         for (String name : fileNames) {
             tail = Objects.requireNonNullElse(Segment.fromLogName(name, blocksPerSegment), tail);
@@ -140,6 +144,38 @@ public final class BlockArchive implements AutoCloseable {
         }
     }
 
+    /** As {@link #advanceTo}, for blocks that this archive has never had. {@link #getCompleteHeight} stays below them, across restarts too. */
+    public synchronized void skipTo(long skippedHeight) {
+        if (skippedHeight > height) {
+            skipMarker.storeHeight(skippedHeight);
+            advanceTo(skippedHeight);
+        }
+    }
+
+    /** Returns the greatest height that was passed to {@link #skipTo}, or 0 after {@link #forgetFilledGap}. */
+    public long getSkippedHeight() {
+        return skipMarker.getHeight();
+    }
+
+    /** Returns the height up to which every block has been durable in this archive. */
+    public long getCompleteHeight() {
+        long durableHeight = syncedHeight;
+        long skippedHeight = getSkippedHeight();
+        long missingHeight = skippedHeight == 0 ? Long.MAX_VALUE : damage.getMinHeight();
+        return missingHeight <= skippedHeight ? Math.min(durableHeight, missingHeight - 1) : durableHeight;
+    }
+
+    /** Removes the record of {@link #skipTo} if every skipped block has been repaired. */
+    public void forgetFilledGap() {
+        if (getSkippedHeight() > 0) {
+            synchronized (this) {
+                if (getCompleteHeight() >= getSkippedHeight()) {
+                    skipMarker.deleteFiles();
+                }
+            }
+        }
+    }
+
     /** Returns the block at {@code blockHeight}, or throws {@link CorruptBlockException}. */
     public ArchivedBlock read(long blockHeight) {
         Segment segment = getSegment(blockHeight);
@@ -169,6 +205,7 @@ public final class BlockArchive implements AutoCloseable {
         for (int start = 0; start < blocks.size(); ) {
             Segment segment = getSegment(firstHeight + start);
             int end = Math.clamp(segment.getLastHeight() - firstHeight + 1, start, blocks.size());
+            storeMarkerIfMissing(segment);
             List<RecordHeader> headers = writeRepairs(segment, firstHeight + start, blocks.subList(start, end));
             try (DiskFile file = disk.openUncached(segment.getLogName())) {
                 for (RecordHeader header : headers) {
@@ -195,6 +232,7 @@ public final class BlockArchive implements AutoCloseable {
             sync();
         }
         restoreUnlinkedTail();
+        storeMarkerIfMissing(segment);
         // A missing file is verified as an empty one.
         files.openLog(segment).close();
         long next = range.firstHeight();
@@ -293,7 +331,18 @@ public final class BlockArchive implements AutoCloseable {
     }
 
     private void storeMarkers() {
-        markers.storeSegments(damage.listSegments());
+        Set<Segment> segments = damage.listBoundarySegments();
+        markers.listSegments().stream().filter(damage::hasDamage).forEach(segments::add);
+        markers.storeSegments(segments);
+    }
+
+    /** The absence of its log shows that a segment is missing, so a long gap needs markers only as its logs are created. */
+    private void storeMarkerIfMissing(Segment segment) {
+        if (damage.hasDamage(segment)) {
+            Set<Segment> segments = new LinkedHashSet<>(markers.listSegments());
+            segments.add(segment);
+            markers.storeSegments(segments);
+        }
     }
 
     private boolean isReadable(long blockHeight) {

@@ -4,8 +4,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,16 +74,31 @@ final class DamagedHeights {
         return range == null ? null : range.firstHeight();
     }
 
-    /** Returns the segments that have a damaged or suspect height. */
-    synchronized Set<Segment> listSegments() {
+    /** Returns the least damaged or suspect height, or {@link Long#MAX_VALUE}. */
+    synchronized long getMinHeight() {
+        return Stream.of(damaged, suspect)
+                .filter(heights -> !heights.isEmpty())
+                .mapToLong(heights -> heights.span().lowerEndpoint())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    synchronized boolean hasDamage(Segment segment) {
+        return damaged.intersects(Range.closedOpen(segment.firstHeight(), segment.getLastHeight() + 1));
+    }
+
+    /** Returns the segments in which a run of damaged heights starts or ends, and those that have a suspect height. */
+    synchronized Set<Segment> listBoundarySegments() {
         Set<Segment> segments = new LinkedHashSet<>();
-        for (RangeSet<Long> heights : List.of(damaged, suspect)) {
-            for (Range<Long> range : heights.asRanges()) {
-                for (long height = range.lowerEndpoint(); height < range.upperEndpoint(); ) {
-                    Segment segment = Segment.fromHeight(height, blocksPerSegment);
-                    segments.add(segment);
-                    height = segment.getLastHeight() + 1;
-                }
+        for (Range<Long> range : damaged.asRanges()) {
+            segments.add(Segment.fromHeight(range.lowerEndpoint(), blocksPerSegment));
+            segments.add(Segment.fromHeight(range.upperEndpoint() - 1, blocksPerSegment));
+        }
+        for (Range<Long> range : suspect.asRanges()) {
+            for (long height = range.lowerEndpoint(); height < range.upperEndpoint(); ) {
+                Segment segment = Segment.fromHeight(height, blocksPerSegment);
+                segments.add(segment);
+                height = segment.getLastHeight() + 1;
             }
         }
         return segments;

@@ -45,7 +45,15 @@ public final class MultisetHash {
 
     /** Requires that the element that starts at {@code offset} was added. */
     public void remove(byte[] elements, int offset) {
-        short[] removed = expand(elements, offset);
+        subtractLanes(expand(elements, offset));
+    }
+
+    /** Requires that the elements of {@code other} were added. */
+    public void removeAll(MultisetHash other) {
+        subtractLanes(other.lanes);
+    }
+
+    private void subtractLanes(short[] removed) {
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             lanes[lane] = (short) (lanes[lane] - removed[lane]);
         }

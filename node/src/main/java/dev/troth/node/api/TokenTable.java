@@ -3,8 +3,9 @@ package dev.troth.node.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.block.ChainState;
 import dev.troth.core.organization.Tokens;
+import dev.troth.core.state.Table;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -15,7 +16,7 @@ import dev.troth.proto.Event;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Token;
-import java.io.UncheckedIOException;
+import dev.troth.proto.TokenRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +29,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The organization's tokens, as of the last certified block. Any thread may read it.
  *
- * <p>It has its own rows, so that a replica without a quorum can still authenticate the operator who recovers it. A
- * revoked token keeps its row: its secret can never become valid again.
+ * <p>It loads the state machine's certified rows, so that a replica without a quorum can still authenticate the operator
+ * who recovers it. A revoked token keeps its row: its secret can never become valid again.
  */
 final class TokenTable implements Projection {
-    /** Key: this byte, then the secret's hash. Value: a {@code Token} without its secret. */
+    /** Only release 0.3.0 reads these rows, after a rollback. Key: this byte, then the secret's hash. Value: a {@code Token} without its secret. */
     private static final byte ROW_PREFIX = 0x60;
 
     private final Map<ByteString, Token> tokensByHash = new ConcurrentHashMap<>();
@@ -40,15 +41,12 @@ final class TokenTable implements Projection {
     private final NavigableSet<String> sortedNames = new ConcurrentSkipListSet<>();
     private List<EncodedRow> changedRows = new ArrayList<>();
 
+    private final StateReader store;
+
     /** {@code configuredAdmin} is valid only until this replica has executed the first block. */
     TokenTable(StateReader store, RegisterToken configuredAdmin) {
-        for (EncodedRow row : store.scan(new byte[] {ROW_PREFIX}, new byte[] {ROW_PREFIX + 1}, Integer.MAX_VALUE)) {
-            try {
-                index(ByteString.copyFrom(row.key()).substring(1), Token.parseFrom(row.value()));
-            } catch (InvalidProtocolBufferException e) {
-                throw new UncheckedIOException("a stored token row is corrupt", e);
-            }
-        }
+        this.store = store;
+        loadTokens();
         if (tokensByHash.isEmpty()) {
             index(configuredAdmin.getSecretHash(), toToken(configuredAdmin));
         }
@@ -91,6 +89,26 @@ final class TokenTable implements Projection {
 
     @Override
     public void onStored(long height) {}
+
+    @Override
+    public void onStateInstalled(ChainState state) {
+        tokensByHash.clear();
+        hashesByName.clear();
+        sortedNames.clear();
+        changedRows.clear();
+        loadTokens();
+    }
+
+    private void loadTokens() {
+        Table.TOKEN.scanRows(
+                store,
+                TokenRow.parser(),
+                row -> index(
+                        row.getRegistration().getSecretHash(),
+                        toToken(row.getRegistration()).toBuilder()
+                                .setRevoked(row.getRevoked())
+                                .build()));
+    }
 
     private void apply(OrganizationEvent event) {
         switch (event.getKindCase()) {

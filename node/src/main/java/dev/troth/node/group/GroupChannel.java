@@ -15,7 +15,8 @@ public enum GroupChannel {
     RULES(11),
     /** Each message is a certificate that ends a key epoch. It is also accepted from a revoked replica. */
     KEY_HISTORY(12),
-    MEMBERSHIP(20);
+    MEMBERSHIP(20),
+    STATE_TRANSFER(21);
 
     private final int code;
 

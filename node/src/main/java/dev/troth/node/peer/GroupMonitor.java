@@ -25,7 +25,7 @@ final class GroupMonitor {
     /** At least 5 s, because a narrow link delivers reports in bursts. */
     private static final int MAX_REPORT_AGE_TICKS = 50;
 
-    private record Report(long tick, long certifiedHeight, String release) {}
+    private record Report(long tick, long certifiedHeight, String release, boolean isIncomplete) {}
 
     private final PeerContext context;
     private final Map<String, Report> lastReports = new HashMap<>();
@@ -46,17 +46,21 @@ final class GroupMonitor {
     }
 
     void onReport(String replicaId, GroupReport report) {
-        lastReports.put(replicaId, new Report(tickCount, report.getCertifiedHeight(), report.getRelease()));
+        lastReports.put(
+                replicaId,
+                new Report(tickCount, report.getCertifiedHeight(), report.getRelease(), report.getIncomplete()));
         groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
     }
 
-    void onTick() {
+    /** @param isIncomplete whether this replica may lack a part of the state or a block */
+    void onTick(boolean isIncomplete) {
         tickCount++;
         groupHeights.addLast(groupHeight);
         long requiredHeight =
                 groupHeights.size() > MAX_LAG_TICKS ? groupHeights.removeFirst() : groupHeights.getFirst();
         KeySet keySet = context.getKeySet();
-        lastReports.put(context.getReplicaId(), new Report(tickCount, context.getHeight(), Release.VERSION));
+        lastReports.put(
+                context.getReplicaId(), new Report(tickCount, context.getHeight(), Release.VERSION, isIncomplete));
         memberStatuses =
                 keySet.getMembersList().stream().map(this::describeMember).toList();
         maxReportedHeight = lastReports.values().stream()
@@ -98,6 +102,7 @@ final class GroupMonitor {
         if (report != null) {
             status.setReporting(tickCount - report.tick() <= MAX_SILENT_TICKS)
                     .setRelease(report.release())
+                    .setIncomplete(report.isIncomplete())
                     .setCertifiedHeight(report.certifiedHeight());
         }
         return status.build();

@@ -67,6 +67,7 @@ public final class PeerStreams implements Projection {
     /** On the monotonic clock, by sender. Confined to the sending executor. */
     private final Map<String, Long> lastFlushNanos = new HashMap<>();
 
+    private volatile boolean hasCompleteCopy;
     private int sparePeerIndex;
     private long tickCount;
 
@@ -246,6 +247,23 @@ public final class PeerStreams implements Projection {
     }
 
     @Override
+    public void onStateInstalled(ChainState state) {
+        context.setChainState(state);
+        index.clear();
+        sendExecutor.execute(() -> server.setState(state));
+    }
+
+    /** Sets what this replica reports to the other members. */
+    public void setHasCompleteCopy(boolean isComplete) {
+        hasCompleteCopy = isComplete;
+    }
+
+    /** Returns whether stored evidence has yet to be compared with the blocks that follow. */
+    public boolean hasUnresolvedConflicts() {
+        return rollbackDetector.hasUnresolvedConflicts();
+    }
+
+    @Override
     public RowSource captureChanges() {
         return index.captureChanges(context.getHeight(), context.getInboxState());
     }
@@ -274,7 +292,7 @@ public final class PeerStreams implements Projection {
             rollbackDetector.checkSuspensions();
         }
         broadcastReport(report);
-        group.onTick();
+        group.onTick(!hasCompleteCopy);
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
@@ -313,7 +331,9 @@ public final class PeerStreams implements Projection {
     }
 
     private void broadcastReport(GroupReport.Builder report) {
-        report.setCertifiedHeight(context.getHeight()).setRelease(Release.VERSION);
+        report.setCertifiedHeight(context.getHeight())
+                .setRelease(Release.VERSION)
+                .setIncomplete(!hasCompleteCopy);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }
 

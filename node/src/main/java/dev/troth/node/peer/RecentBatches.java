@@ -52,6 +52,13 @@ final class RecentBatches {
         }
     }
 
+    void clear() {
+        blocks.clear();
+        streams.clear();
+        urgentEndSequences.clear();
+        byteCount = 0;
+    }
+
     /** Returns the sequence number that follows the last urgent batch for {@code receiver}. */
     long getUrgentEndSequence(String receiver) {
         return urgentEndSequences.getOrDefault(receiver, 0L);

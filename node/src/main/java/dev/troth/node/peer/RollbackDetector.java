@@ -85,6 +85,10 @@ final class RollbackDetector {
         return confirmations;
     }
 
+    boolean hasUnresolvedConflicts() {
+        return !unresolvedConflicts.isEmpty();
+    }
+
     /** Repeats an earlier halt from its evidence, without the peer. Call it before the first {@link #onCertified}. */
     void checkStoredEvidence() {
         ChainState state = context.getChainState();

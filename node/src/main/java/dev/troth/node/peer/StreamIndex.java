@@ -77,6 +77,11 @@ final class StreamIndex {
         return rows::forEach;
     }
 
+    /** Forgets everything but the rows of the store. */
+    synchronized void clear() {
+        streams.clear();
+    }
+
     synchronized void onStored(long height) {
         streams.values().forEach(stream -> stream.unstoredEntries.removeIf(entry -> entry.height() <= height));
     }

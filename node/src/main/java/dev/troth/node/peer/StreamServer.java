@@ -77,7 +77,9 @@ final class StreamServer {
         return new FrameListener<>(executor, StreamRequest.parser(), MAX_PENDING_REQUEST_BYTES, client);
     }
 
+    /** Continues from a checkpoint. */
     void setState(@Nullable ChainState state) {
+        recent.clear();
         this.state = state;
     }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
@@ -24,6 +25,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +121,18 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public SerialExecutor createGroupIoExecutor(String name) {
         return network.getGroupExecutor();
+    }
+
+    @Override
+    public boolean waitForCompletion(CompletableFuture<?> future, Duration timeout) {
+        workers.runBlocking(() -> {
+            try {
+                Uninterruptibles.getUninterruptibly(future, timeout);
+            } catch (ExecutionException | TimeoutException _) {
+                // The caller inspects the future.
+            }
+        });
+        return future.isDone();
     }
 
     @Override

@@ -24,7 +24,7 @@ final class BlockSource {
     private final BlockTransferClient transfers;
     private final NavigableMap<Long, ArchivedBlock> fetchedBlocks = new TreeMap<>();
     private long nextHeight;
-    private long committedHeight;
+    private volatile long committedHeight;
     private boolean keyHistoryLoaded;
 
     /** A committed block, with its certificate if that is already known. */
@@ -39,7 +39,29 @@ final class BlockSource {
     }
 
     void onCommitted(long height) {
-        committedHeight = Math.max(committedHeight, height);
+        if (height > committedHeight) {
+            committedHeight = height;
+        }
+    }
+
+    long getNextHeight() {
+        return nextHeight;
+    }
+
+    /** Thread-safe. */
+    long getCommittedHeight() {
+        return committedHeight;
+    }
+
+    /** Returns the last height that is known to be committed. */
+    long getAvailableHeight() {
+        return Math.max(committedHeight, history.getArchiveHeight());
+    }
+
+    /** Continues after {@code height}. */
+    void skipTo(long height) {
+        nextHeight = height + 1;
+        fetchedBlocks.headMap(nextHeight).clear();
     }
 
     void onFetchResponse(TransferResponse response) {

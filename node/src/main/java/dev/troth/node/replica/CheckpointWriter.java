@@ -3,10 +3,10 @@ package dev.troth.node.replica;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
-import dev.troth.core.store.StateStore;
 import dev.troth.node.history.Projection;
 import dev.troth.node.replica.archive.ArchivedHistory;
 import dev.troth.node.runtime.Stages;
+import dev.troth.node.transfer.StateTransfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,15 +19,15 @@ final class CheckpointWriter {
     private static final int MAX_PENDING_COUNT = 3;
 
     private final Stages stages;
-    private final StateStore store;
+    private final StateTransfer transfer;
     private final ArchivedHistory history;
     private final List<Projection> projections = new ArrayList<>();
     private final AtomicInteger pendingCount = new AtomicInteger();
     private volatile long storedHeight;
 
-    CheckpointWriter(Stages stages, StateStore store, ArchivedHistory history) {
+    CheckpointWriter(Stages stages, StateTransfer transfer, ArchivedHistory history) {
         this.stages = stages;
-        this.store = store;
+        this.transfer = transfer;
         this.history = history;
         this.storedHeight = history.getCertifiedHeight();
     }
@@ -38,6 +38,15 @@ final class CheckpointWriter {
 
     long getStoredHeight() {
         return storedHeight;
+    }
+
+    boolean isIdle() {
+        return pendingCount.get() == 0;
+    }
+
+    /** The store holds an installed checkpoint at {@code height}. */
+    void skipTo(long height) {
+        storedHeight = height;
     }
 
     /** Returns whether execution should wait for the store. */
@@ -59,10 +68,12 @@ final class CheckpointWriter {
     private void storeRows(Checkpoint checkpoint, List<RowSource> projectionChanges) {
         List<EncodedRow> rows = new ArrayList<>(checkpoint.getRows());
         projectionChanges.forEach(changes -> changes.encodeRows(rows::add));
-        store.write(rows);
+        transfer.getStore().write(rows);
         long height = checkpoint.getHeight();
+        transfer.onCheckpointStored(height);
         storedHeight = height;
-        pendingCount.decrementAndGet();
+
         stages.publish().execute(() -> projections.forEach(projection -> projection.onStored(height)));
+        pendingCount.decrementAndGet();
     }
 }

@@ -1,9 +1,11 @@
 package dev.troth.node.replica;
 
 import dev.troth.core.block.BlockExecutor;
+import dev.troth.core.block.ChainState;
 import dev.troth.core.block.ExecutedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.replica.BlockSource.CommittedBlock;
 import dev.troth.node.replica.certification.Certifier;
 import dev.troth.node.runtime.Stages;
@@ -13,6 +15,7 @@ import dev.troth.proto.TransferResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +38,13 @@ final class ExecutionPipeline {
     private final StageTimer timer;
     private final Consumer<SealedBlock> beforeSigning;
     private final Consumer<SealedBlock> onSealed;
+
+    /** Decides whether the block at {@code nextHeight} may execute now. */
+    interface Gate {
+        boolean allowsExecution(long nextHeight, long availableHeight);
+    }
+
+    private volatile Gate gate = (_, _) -> false;
 
     // Guarded by this.
     private final Deque<Integer> inputSizes = new ArrayDeque<>();
@@ -65,7 +75,8 @@ final class ExecutionPipeline {
         this.executedHeight = executor.getLoadedHeight();
     }
 
-    void start() {
+    void start(Gate executionGate) {
+        gate = executionGate;
         stages.prepare().execute(this::admitBlocks);
         // Covers the waits that no event ends: a lost transfer, a repair, a slow checkpoint.
         stages.prepare().repeat(RETRY_INTERVAL, this::admitBlocks);
@@ -98,6 +109,39 @@ final class ExecutionPipeline {
         return executedHeight;
     }
 
+    /**
+     * Returns whether every admitted block has left the pipeline, and the log has committed {@code height}: an archive that
+     * is ahead of the log proves that the log was cut. Call it on the publish executor, while the gate is closed.
+     */
+    synchronized boolean canSkipTo(long height) {
+        return inputSizes.isEmpty() && checkpoints.isIdle() && source.getCommittedHeight() >= height;
+    }
+
+    /**
+     * Continues from the checkpoint at {@code height}, which the store has received. It runs {@code onLoaded} on the
+     * publish executor, and {@code onSkipped}, which must open the gate, after that.
+     */
+    void skipTo(long height, Consumer<ChainState> onLoaded, Runnable onSkipped) {
+        stages.fold().execute(() -> {
+            executor.loadCheckpoint();
+            executedHeight = executor.getLoadedHeight();
+            if (executedHeight != height) {
+                throw new InvariantViolation(
+                        "the installed checkpoint has height=" + executedHeight + ", expected " + height);
+            }
+            stages.publish().execute(() -> {
+                certifier.skipTo(height);
+                checkpoints.skipTo(height);
+                onLoaded.accept(Objects.requireNonNull(executor.getLoadedChainState()));
+                stages.prepare().execute(() -> {
+                    source.skipTo(height);
+                    onSkipped.run();
+                    admitBlocks();
+                });
+            });
+        });
+    }
+
     private synchronized boolean hasCapacity() {
         return inputSizes.size() < MAX_BLOCK_COUNT && inputBytes < MAX_INPUT_BYTES;
     }
@@ -109,7 +153,11 @@ final class ExecutionPipeline {
 
     /** Prepares one block a task, so that the fold need not wait for the end of a backlog. */
     private void admitBlocks() {
-        CommittedBlock block = hasCapacity() && !checkpoints.isBehind() ? source.takeNextBlock() : null;
+        CommittedBlock block = hasCapacity()
+                        && !checkpoints.isBehind()
+                        && gate.allowsExecution(source.getNextHeight(), source.getAvailableHeight())
+                ? source.takeNextBlock()
+                : null;
         if (block == null) {
             return;
         }

@@ -6,6 +6,7 @@ import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.store.StateStore;
@@ -39,6 +40,7 @@ import dev.troth.node.replica.archive.BlockTransferServer;
 import dev.troth.node.replica.archive.CertificateFetcher;
 import dev.troth.node.replica.archive.CertificateRecovery;
 import dev.troth.node.replica.archive.EpochEndBarrier;
+import dev.troth.node.replica.archive.SkippedBlockVerifier;
 import dev.troth.node.replica.archive.SpareBlockCopier;
 import dev.troth.node.replica.certification.BlockSigner;
 import dev.troth.node.replica.certification.Certifier;
@@ -52,6 +54,8 @@ import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.runtime.Stages;
+import dev.troth.node.transfer.StateInstaller;
+import dev.troth.node.transfer.StateTransfer;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
@@ -65,6 +69,7 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.ForwardedBatches;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KeySetTraffic;
+import dev.troth.proto.MemberStatus;
 import dev.troth.proto.MembershipProof;
 import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.RefusedBatches;
@@ -83,6 +88,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +102,7 @@ public final class Replica implements ReplicaService {
     private final Environment environment;
     private final ReplicaConfig config;
     private final Stages stages;
+    private final StateTransfer stateTransfer;
     private final StateStore store;
     private final BlockExecutor executor;
     private final GroupMesh links;
@@ -136,9 +143,16 @@ public final class Replica implements ReplicaService {
         String replicaId = config.replicaId();
         KeySet initialKeySet = config.getInitialKeySet();
         stages = Stages.create(environment);
-        store = environment.openStateStore();
-        executor = BlockExecutor.load(store);
+
         links = new GroupMesh(environment, config.organizationId(), replicaId, initialKeySet);
+        stateTransfer = new StateTransfer(
+                environment,
+                links,
+                config.federation(),
+                config.organizationId(),
+                /* minSkippedBlockCount= */ config.logOptions().snapshotInterval() / 4);
+        store = stateTransfer.getStore();
+        executor = BlockExecutor.load(store);
         log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet, config.logOptions());
         clock = new GroupClock(environment, links, replicaId, initialKeySet);
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
@@ -156,7 +170,7 @@ public final class Replica implements ReplicaService {
                 transfers,
                 signer,
                 new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
-        checkpoints = new CheckpointWriter(stages, store, history);
+        checkpoints = new CheckpointWriter(stages, stateTransfer, history);
         peers = new PeerStreams(
                 environment,
                 config.organizationId(),
@@ -203,7 +217,8 @@ public final class Replica implements ReplicaService {
                 signer,
                 repair,
                 progress,
-                peers::getMaxReportedHeight);
+                peers::getMaxReportedHeight,
+                stateTransfer::isCopyingHistory);
         overdueEffects =
                 new OverdueEffectDecliner(environment, replicaId, stages.publish(), links, clock, readiness, router);
         pipeline = new ExecutionPipeline(
@@ -300,6 +315,7 @@ public final class Replica implements ReplicaService {
         if (loadedState != null) {
             applyKeySet(loadedState.getKeySet());
         }
+        stateTransfer.start(loadedState, () -> history.getKeyHistory(config.organizationId()));
         log.start(new LogListener(), initialCertifiedHeight);
         history.start();
         repair.start(rebuilder::onRepairFailed);
@@ -308,7 +324,9 @@ public final class Replica implements ReplicaService {
         clock.start();
         progress.start();
         peers.start();
-        pipeline.start();
+        var installer = new Installer();
+        pipeline.start(
+                (nextHeight, availableHeight) -> stateTransfer.allowsExecution(nextHeight, availableHeight, installer));
         var formerMembers = new FormerMemberFilter(history, peers::receiveKeyHistory);
         environment
                 .getNetwork()
@@ -392,11 +410,15 @@ public final class Replica implements ReplicaService {
 
     @Override
     public ReplicaStatus getStatus() {
+        List<MemberStatus> members = peers.getMemberStatuses();
         ReplicaStatus.Builder status = readiness
                 .describe()
                 .setOrganizationId(config.organizationId())
                 .addAllPeers(peers.getPeerStatuses())
-                .addAllMembers(peers.getMemberStatuses())
+                .addAllMembers(members)
+                .setCompleteCopyCount((int) members.stream()
+                        .filter(member -> member.getReporting() && !member.getIncomplete())
+                        .count())
                 .setDamagedBlockCount(repair.getDamagedCount());
         return VersionStatus.addVersions(status, config, history.getChainState())
                 .build();
@@ -475,6 +497,7 @@ public final class Replica implements ReplicaService {
         proposer.onCertified(state);
         Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
+            stateTransfer.onCheckpointCertified(state, certificate);
             checkpoints.write(checkpoint);
         }
         waiters.onPublished(block.height());
@@ -513,6 +536,7 @@ public final class Replica implements ReplicaService {
         waiters.expireWaiters();
         readiness.probeLeader();
         certificates.onTick();
+        peers.setHasCompleteCopy(readiness.hasCompleteCopy());
         if (readiness.isCaughtUp()) {
             declarations.submitPendingBatches();
         }
@@ -526,7 +550,13 @@ public final class Replica implements ReplicaService {
                 rebuilder.onFetchResponse(response);
             }
             case TRANSFER_PURPOSE_REPAIR -> {
-                repair.onResponse(response);
+                repair.onResponse(
+                        response,
+                        new SkippedBlockVerifier(
+                                history,
+                                config.federation().getId(),
+                                config.organizationId(),
+                                config.getInitialKeySet()));
                 new CertificateRecovery(history, rebuilder, certifier, config.getInitialKeySet())
                         .onRepairResponse(response);
             }
@@ -558,6 +588,41 @@ public final class Replica implements ReplicaService {
                     .build();
             sendCommandTraffic(
                     senderId, CommandTraffic.newBuilder().setRefused(refused).build());
+        }
+    }
+
+    private final class Installer implements StateInstaller {
+        /** A process that has answered nothing has no command, read or subscription that a skipped block could complete. */
+        @Override
+        public boolean canSkipBlocks() {
+            return config.maxRules().has(Feature.LIVE_STATE_DIGEST)
+                    && !readiness.hasCaughtUpOnce()
+                    && !peers.hasUnresolvedConflicts();
+        }
+
+        @Override
+        public void tryInstall(
+                long height, List<Certificate> keyHistory, Runnable storeWriter, Consumer<Boolean> resultListener) {
+            stages.publish().execute(() -> {
+                if (!canSkipBlocks() || !pipeline.canSkipTo(height)) {
+                    resultListener.accept(false);
+                    return;
+                }
+                readiness.requireHeightAbove(height);
+                stages.archive().execute(() -> {
+                    history.skipTo(height);
+                    storeWriter.run();
+                    resultListener.accept(true);
+                    pipeline.skipTo(height, state -> publishState(state, keyHistory), stateTransfer::resumeExecution);
+                });
+            });
+        }
+
+        private void publishState(ChainState state, List<Certificate> keyHistory) {
+            history.installState(state, keyHistory);
+            trustOrganizations(getFederation(state));
+            listKeyEpochs().forEach(Replica.this::applyKeySet);
+            listeners.forEach(listener -> listener.onStateInstalled(state));
         }
     }
 

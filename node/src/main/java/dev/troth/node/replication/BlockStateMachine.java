@@ -55,7 +55,7 @@ final class BlockStateMachine implements StateMachine {
         failures.run(() -> {
             RaftState state = raftState.get();
             long archivedHeight = Math.clamp(
-                    Math.min(blocks.getArchivedHeight(), blocks.getMajorityArchivedHeight()),
+                    Math.min(blocks.getLastArchivedHeight(), blocks.getMajorityArchivedHeight()),
                     store.getSnapshot().getArchivedHeight(),
                     blocks.getHeight());
             RaftSnapshot manifest = RaftSnapshot.newBuilder()

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class CommittedBlocks {
     private final NavigableMap<Long, LoggedBlock> blocks = new ConcurrentSkipListMap<>();
     private final AtomicLong archivedHeight = new AtomicLong();
+    private final AtomicLong lastArchivedHeight = new AtomicLong();
     private volatile long discardedHeight;
     private volatile ExecutionStatus executionStatus = ExecutionStatus.UNREPORTED;
     private long height;
@@ -28,7 +29,13 @@ final class CommittedBlocks {
         return archivedHeight.get();
     }
 
-    void setArchivedHeight(long reported) {
+    /** Is above {@link #getArchivedHeight} while the archive has a gap. */
+    long getLastArchivedHeight() {
+        return lastArchivedHeight.get();
+    }
+
+    void setArchivedHeight(long reported, long lastHeight) {
+        lastArchivedHeight.accumulateAndGet(lastHeight, Math::max);
         archivedHeight.accumulateAndGet(reported, Math::max);
     }
 

@@ -128,8 +128,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void setArchivedHeight(long height) {
-        blocks.setArchivedHeight(height);
+    public void setArchivedHeight(long height, long lastHeight) {
+        blocks.setArchivedHeight(height, lastHeight);
     }
 
     @Override

@@ -38,7 +38,15 @@ public interface ReplicatedLog {
     CompletableFuture<Long> getReadHeight();
 
     /** Reports that this replica's archive durably holds every block up to {@code height}. */
-    void setArchivedHeight(long height);
+    default void setArchivedHeight(long height) {
+        setArchivedHeight(height, height);
+    }
+
+    /**
+     * As {@link #setArchivedHeight(long)}, for an archive that continues after a gap until {@code lastHeight}. The log may
+     * discard those blocks too once a majority has archived them, in which this replica does not count.
+     */
+    void setArchivedHeight(long height, long lastHeight);
 
     /** Returns the height up to which the log no longer holds the blocks. */
     long getDiscardedHeight();

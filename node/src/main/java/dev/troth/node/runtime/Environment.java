@@ -3,6 +3,8 @@ package dev.troth.node.runtime;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,6 +39,12 @@ public interface Environment {
     default SerialExecutor createGroupIoExecutor(String name) {
         return createExecutor(name);
     }
+
+    /**
+     * Blocks the calling task until {@code future} is done or {@code timeout} elapses, and returns whether it is done. Only
+     * a received frame may complete the future, and no group I/O executor may call this.
+     */
+    boolean waitForCompletion(CompletableFuture<?> future, Duration timeout);
 
     /** Opens the subdirectory {@code name} of the data directory, and creates it if it does not exist. */
     Disk openDisk(String name);

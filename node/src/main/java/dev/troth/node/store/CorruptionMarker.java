@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 
 /**
  * A file that makes the next start delete a corrupt state store. The replica then re-executes its archive and compares
@@ -14,6 +15,9 @@ import java.time.Instant;
  */
 record CorruptionMarker(Path directory) {
     private static final String PENDING_FILE = "corrupt";
+
+    /** Requests a deletion that is not counted as a corruption. */
+    private static final String OBSOLETE_FILE = "obsolete";
 
     /** The marker of the last rebuild. It keeps the time and the cause. */
     private static final String COMPLETED_FILE = "last-corruption";
@@ -33,15 +37,24 @@ record CorruptionMarker(Path directory) {
         Files.writeString(directory.resolve(PENDING_FILE), cause + "\n");
     }
 
-    /** The store must be closed. The marker is renamed last, so an interrupted deletion is repeated. */
+    void requestDeletion() throws IOException {
+        Files.writeString(directory.resolve(OBSOLETE_FILE), "");
+    }
+
+    /** The store must be closed. The marker is removed last, so an interrupted deletion is repeated. */
     void deleteStoreIfRequested() throws IOException {
         Path pending = directory.resolve(PENDING_FILE);
-        if (Files.exists(pending)) {
+        Path obsolete = directory.resolve(OBSOLETE_FILE);
+        if (Files.exists(pending) || Files.exists(obsolete)) {
             var disk = new LocalDisk(directory);
             disk.syncDirectory();
-            disk.listFiles().stream().filter(name -> !name.equals(PENDING_FILE)).forEach(disk::delete);
+            List<String> markers = List.of(PENDING_FILE, OBSOLETE_FILE, COMPLETED_FILE);
+            disk.listFiles().stream().filter(name -> !markers.contains(name)).forEach(disk::delete);
             disk.syncDirectory();
-            Files.move(pending, directory.resolve(COMPLETED_FILE), StandardCopyOption.ATOMIC_MOVE);
+            if (Files.exists(pending)) {
+                Files.move(pending, directory.resolve(COMPLETED_FILE), StandardCopyOption.ATOMIC_MOVE);
+            }
+            Files.deleteIfExists(obsolete);
             disk.syncDirectory();
         }
     }

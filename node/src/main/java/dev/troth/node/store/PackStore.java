@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -73,14 +72,15 @@ final class PackStore implements AutoCloseable {
         }
     }
 
-    List<byte @Nullable []> findValues(List<byte[]> keys) throws RocksDBException, IOException {
+    /** Searches the packs below the number {@code endPack}. */
+    List<byte @Nullable []> findValues(List<byte[]> keys, long endPack) throws RocksDBException, IOException {
         long[] hashes = new long[keys.size()];
         Arrays.setAll(hashes, keyIndex -> hasher.hashKey(keys.get(keyIndex)));
         List<IndexRun.Candidate> candidates = index.findCandidates(hashes);
         byte[] @Nullable [] values = new byte[keys.size()][];
         for (IndexRun.Candidate candidate : candidates) {
             int keyIndex = candidate.hashIndex();
-            if (values[keyIndex] == null) {
+            if (values[keyIndex] == null && candidate.packNumber() < endPack) {
                 values[keyIndex] = Packs.findValue(readPack(candidate.packNumber()), keys.get(keyIndex));
             }
         }
@@ -88,10 +88,8 @@ final class PackStore implements AutoCloseable {
     }
 
     /** Must not run during {@link #writeBatch}. */
-    void visitPacks(Consumer<byte[]> visitor) throws IOException {
-        for (long packNumber = 0; packNumber < packCount; packNumber++) {
-            visitor.accept(readPack(packNumber));
-        }
+    long getPackCount() {
+        return packCount;
     }
 
     @Override
@@ -99,7 +97,7 @@ final class PackStore implements AutoCloseable {
         index.close();
     }
 
-    private byte[] readPack(long packNumber) throws IOException {
+    byte[] readPack(long packNumber) throws IOException {
         try {
             byte[] pack = database.get(getPackKey(packNumber));
             if (pack == null) {

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
+import dev.troth.core.store.StateSnapshot;
 import dev.troth.core.store.StateStore;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import java.io.File;
@@ -17,7 +18,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -34,6 +34,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -64,13 +65,15 @@ public final class RocksStateStore implements StateStore {
     private final Cache cache = new LRUCache(CACHE_BYTES, 2);
     private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final Options options = createOptions(cache, filter);
+    private final ReadOptions latestOptions = new ReadOptions();
     private final WriteOptions writeOptions = new WriteOptions().setSync(true);
     /** Keeps its buffer between writes, because growing a new one faults in every page, twice. */
     private final WriteBatch batch = new WriteBatch();
 
-    private final RocksDB database;
-    private final BatchCounter batchCounter;
-    private final PackStore packs;
+    // Replaced under the write lock.
+    private RocksDB database;
+    private BatchCounter batchCounter;
+    private volatile PackStore packs;
 
     /** Operations hold the read lock, because a native call on a closed database crashes the JVM. */
     private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
@@ -79,6 +82,10 @@ public final class RocksStateStore implements StateStore {
 
     public RocksStateStore(Path directory) {
         this.directory = directory;
+        openDatabase();
+    }
+
+    private void openDatabase() {
         try {
             Files.createDirectories(directory);
             new CorruptionMarker(directory).deleteStoreIfRequested();
@@ -105,7 +112,7 @@ public final class RocksStateStore implements StateStore {
 
     @Override
     public List<byte @Nullable []> getAll(List<byte[]> keys) {
-        return keys.isEmpty() ? List.of() : runOperation("read", () -> readValues(keys));
+        return keys.isEmpty() ? List.of() : runOperation("read", () -> readValues(keys, latestOptions, Long.MAX_VALUE));
     }
 
     @Override
@@ -115,9 +122,13 @@ public final class RocksStateStore implements StateStore {
 
     @Override
     public List<EncodedRow> scan(byte[] start, byte[] end, int limit) {
+        return scanRows(start, end, limit, latestOptions);
+    }
+
+    private List<EncodedRow> scanRows(byte[] start, byte[] end, int limit, ReadOptions version) {
         return runOperation("scan", () -> {
             try (var upperBound = new Slice(end);
-                    var readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+                    var readOptions = new ReadOptions(version).setIterateUpperBound(upperBound);
                     var iterator = database.newIterator(readOptions)) {
                 List<EncodedRow> rows = new ArrayList<>();
                 for (iterator.seek(start); rows.size() < limit && iterator.isValid(); iterator.next()) {
@@ -130,11 +141,33 @@ public final class RocksStateStore implements StateStore {
     }
 
     @Override
-    public synchronized void visitPackedEntries(Consumer<EncodedRow> visitor) {
-        runOperation("scan", () -> {
-            packs.visitPacks(pack -> Packs.visitEntries(pack, visitor));
-            return true;
-        });
+    public synchronized long getPackCount() {
+        return packs.getPackCount();
+    }
+
+    @Override
+    public byte[] readPack(long packNumber) {
+        return runOperation("read", () -> packs.readPack(packNumber));
+    }
+
+    @Override
+    public synchronized StateSnapshot openSnapshot() {
+        return runOperation("read", () -> new RocksSnapshot(database.getSnapshot(), packs.getPackCount()));
+    }
+
+    @Override
+    public synchronized void clear() {
+        lifecycleLock.writeLock().lock();
+        try {
+            new CorruptionMarker(directory).requestDeletion();
+            packs.close();
+            database.close();
+            openDatabase();
+        } catch (IOException e) {
+            throw createFailure("clear", e);
+        } finally {
+            lifecycleLock.writeLock().unlock();
+        }
     }
 
     @Override
@@ -191,7 +224,8 @@ public final class RocksStateStore implements StateStore {
         }
     }
 
-    private List<byte @Nullable []> readValues(List<byte[]> keys) throws RocksDBException, IOException {
+    private List<byte @Nullable []> readValues(List<byte[]> keys, ReadOptions version, long endPack)
+            throws RocksDBException, IOException {
         boolean arePacked = Packs.isPacked(keys.getFirst());
         for (byte[] key : keys) {
             if (Packs.isPacked(key) != arePacked) {
@@ -199,12 +233,12 @@ public final class RocksStateStore implements StateStore {
             }
         }
         if (arePacked) {
-            return packs.findValues(keys);
+            return packs.findValues(keys, endPack);
         }
         // multiGetAsList returns null for a key whose read failed, so a corrupt row would look absent.
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         for (byte[] key : keys) {
-            values.add(database.get(key));
+            values.add(database.get(version, key));
         }
         return values;
     }
@@ -263,6 +297,7 @@ public final class RocksStateStore implements StateStore {
     private void closeNativeObjects() {
         batch.close();
         writeOptions.close();
+        latestOptions.close();
         options.close();
         filter.close();
         cache.close();
@@ -311,6 +346,57 @@ public final class RocksStateStore implements StateStore {
                                         .matcher(String.valueOf(exception.getMessage())
                                                 .replace(directory.toString(), ""))
                                         .find()));
+    }
+
+    private final class RocksSnapshot implements StateSnapshot {
+        private final Snapshot snapshot;
+        private final ReadOptions version;
+        private final long packCount;
+
+        RocksSnapshot(Snapshot snapshot, long packCount) {
+            this.snapshot = snapshot;
+            this.version = new ReadOptions().setSnapshot(snapshot);
+            this.packCount = packCount;
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return getAll(List.of(key)).getFirst();
+        }
+
+        @Override
+        public List<byte @Nullable []> getAll(List<byte[]> keys) {
+            return keys.isEmpty() ? List.of() : runOperation("read", () -> readValues(keys, version, packCount));
+        }
+
+        @Override
+        public List<EncodedRow> scan(byte[] start, byte[] end, int limit) {
+            return scanRows(start, end, limit, version);
+        }
+
+        @Override
+        public long getPackCount() {
+            return packCount;
+        }
+
+        @Override
+        public byte[] readPack(long packNumber) {
+            return RocksStateStore.this.readPack(packNumber);
+        }
+
+        @Override
+        public KeyHasher getKeyHasher() {
+            return packs.getKeyHasher();
+        }
+
+        @Override
+        public void close() {
+            runOperation("read", () -> {
+                database.releaseSnapshot(snapshot);
+                return true;
+            });
+            version.close();
+        }
     }
 
     private interface Operation<T> {

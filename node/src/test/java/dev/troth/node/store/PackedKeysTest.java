@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.state.Table;
 import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.Packs;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateStore;
 import dev.troth.proto.DecidedRoundRow;
@@ -55,7 +56,9 @@ class PackedKeysTest {
         try (var store = new RocksStateStore(directory)) {
             writeKeys(store, 0, 1_500);
             writeKeys(store, 1_500, 2_000);
-            store.visitPackedEntries(entry -> ids.add(Table.getId(entry.key())));
+            for (long packNumber = 0; packNumber < store.getPackCount(); packNumber++) {
+                Packs.visitEntries(store.readPack(packNumber), entry -> ids.add(Table.getId(entry.key())));
+            }
         }
 
         assertThat(ids)

@@ -7,6 +7,7 @@ import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterMonitor;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
+import dev.troth.node.replica.health.Readiness;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.PutResourceRequest;
@@ -132,13 +133,22 @@ public final class RecoveryBenchmark implements AutoCloseable {
                 () -> monitor.fetchStatuses(replicas).stream()
                         .anyMatch(status -> status.getRole() != ReplicaRole.REPLICA_ROLE_UNSPECIFIED));
         double listeningMillis = getElapsedMillis(startNanos);
-        waitUntil("readiness", () -> monitor.fetchStatuses(replicas).stream().anyMatch(ReplicaStatus::getReady));
-        double readyMillis = getElapsedMillis(startNanos);
+        waitUntil("the votes", () -> monitor.fetchStatuses(replicas).stream().anyMatch(RecoveryBenchmark::isVoting));
+        double votingMillis = getElapsedMillis(startNanos);
+        boolean isReady = monitor.fetchStatuses(replicas).stream().anyMatch(ReplicaStatus::getReady);
         writeResource(replicas);
+        double firstWriteMillis = getElapsedMillis(startNanos);
+        waitUntil("readiness", () -> monitor.fetchStatuses(replicas).stream().anyMatch(ReplicaStatus::getReady));
+
         return new JsonObject()
                 .put("listening_ms", listeningMillis)
-                .put("ready_ms", readyMillis)
-                .put("first_write_ms", getElapsedMillis(startNanos));
+                .put("voting_ms", votingMillis)
+                .put("first_write_ms", firstWriteMillis)
+                .put("ready_ms", isReady ? votingMillis : getElapsedMillis(startNanos));
+    }
+
+    private static boolean isVoting(ReplicaStatus status) {
+        return status.getReady() || status.getWaitReason().startsWith(Readiness.COPYING_REASON);
     }
 
     private void writeResource(List<ClusterReplica> replicas) {

@@ -2,6 +2,7 @@ package dev.troth.testkit.simulation;
 
 import dev.troth.node.runtime.CancellableTask;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.SerialExecutor.ScheduledTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -66,7 +67,7 @@ final class SimulatedExecutor implements SerialExecutor {
     }
 
     private void runNextTask() {
-        if (!process.isAlive() || process.isPaused()) {
+        if (!process.isAlive() || process.isPaused() || process.isBlocked(name)) {
             scheduled = false;
             return;
         }

@@ -8,12 +8,18 @@ import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One process, from its start to its death. A dead process runs no task, writes nothing and sends nothing. */
 final class SimulatedProcess implements Environment {
     private static final long NO_TASK = -1;
+    private static final Duration MAX_PAUSE_DURING_WAIT = Duration.ofMinutes(1);
+
+    /** These threads share the monitor of a checkpoint, which one of them can hold while it waits. */
+    private static final Set<String> CHECKPOINT_THREAD_NAMES = Set.of("seal", "checkpoint");
 
     private final Simulation simulation;
     private final SimulatedMachine machine;
@@ -27,6 +33,7 @@ final class SimulatedProcess implements Environment {
     private final SimulatedSockets sockets;
     private boolean alive = true;
     private boolean paused;
+    private int waitingTaskCount;
 
     /** The storage's total sync time when the running task started, or {@link #NO_TASK}. */
     private long syncNanosBeforeTask = NO_TASK;
@@ -79,6 +86,28 @@ final class SimulatedProcess implements Environment {
     @Override
     public SerialExecutor createGroupIoExecutor(String name) {
         return hasProductionProfile() ? groupIoExecutor : createExecutor(name);
+    }
+
+    /** Runs the simulation's other events below the calling task. So a task that began to wait later also resumes earlier. */
+    @Override
+    public boolean waitForCompletion(CompletableFuture<?> future, Duration timeout) {
+        long taskSyncNanos = getTaskSyncNanos();
+        syncNanosBeforeTask = NO_TASK;
+        waitingTaskCount++;
+        simulation.runInsideTask(() -> !alive || (future.isDone() && !paused), timeout);
+        simulation.runInsideTask(() -> !alive || !paused, MAX_PAUSE_DURING_WAIT);
+        waitingTaskCount--;
+        if (!alive) {
+            throw new ProcessKilled();
+        }
+        syncNanosBeforeTask = machine.getStorage().getTotalSyncNanos() - taskSyncNanos;
+        executors.forEach(SimulatedExecutor::scheduleNextTask);
+        return future.isDone();
+    }
+
+    /** A monitor excludes nothing on the simulation's one thread, so the threads that would wait for it do not run. */
+    boolean isBlocked(String threadName) {
+        return waitingTaskCount > 0 && CHECKPOINT_THREAD_NAMES.contains(threadName);
     }
 
     @Override

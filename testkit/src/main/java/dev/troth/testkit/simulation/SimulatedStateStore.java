@@ -3,19 +3,29 @@ package dev.troth.testkit.simulation;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.MemoryStateStore;
+import dev.troth.core.store.StateSnapshot;
 import dev.troth.core.store.StateStore;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process's view of the machine's list of written batches. */
-final class SimulatedStateStore implements StateStore {
-    private final MemoryStateStore rows = new MemoryStateStore();
+final class SimulatedStateStore implements StateStore, StateSnapshot {
+    private final MemoryStateStore rows;
     private final Consumer<List<EncodedRow>> batchWriter;
 
-    SimulatedStateStore(List<List<EncodedRow>> storedBatches, Consumer<List<EncodedRow>> batchWriter) {
-        this.batchWriter = batchWriter;
+    private final Runnable batchEraser;
+
+    SimulatedStateStore(
+            List<List<EncodedRow>> storedBatches, Consumer<List<EncodedRow>> batchWriter, Runnable batchEraser) {
+        this(new MemoryStateStore(), batchWriter, batchEraser);
         storedBatches.forEach(rows::write);
+    }
+
+    private SimulatedStateStore(MemoryStateStore rows, Consumer<List<EncodedRow>> batchWriter, Runnable batchEraser) {
+        this.rows = rows;
+        this.batchWriter = batchWriter;
+        this.batchEraser = batchEraser;
     }
 
     @Override
@@ -34,8 +44,24 @@ final class SimulatedStateStore implements StateStore {
     }
 
     @Override
-    public void visitPackedEntries(Consumer<EncodedRow> visitor) {
-        rows.visitPackedEntries(visitor);
+    public long getPackCount() {
+        return rows.getPackCount();
+    }
+
+    @Override
+    public byte[] readPack(long packNumber) {
+        return rows.readPack(packNumber);
+    }
+
+    @Override
+    public StateSnapshot openSnapshot() {
+        return new SimulatedStateStore(rows.openSnapshot(), _ -> {}, () -> {});
+    }
+
+    @Override
+    public void clear() {
+        batchEraser.run();
+        rows.clear();
     }
 
     @Override

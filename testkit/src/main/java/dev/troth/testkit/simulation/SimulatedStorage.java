@@ -159,12 +159,22 @@ public final class SimulatedStorage {
         if (mount != null) {
             return mount.stateStore();
         }
-        return new SimulatedStateStore(stateBatches, batch -> {
-            beforeMutation.run();
-            requireFreeSpace();
-            simulation.addToTrace(batch.size());
-            performSync(() -> stateBatches.add(batch));
-        });
+        return new SimulatedStateStore(
+                stateBatches,
+                batch -> {
+                    beforeMutation.run();
+                    requireFreeSpace();
+                    simulation.addToTrace(batch.size());
+                    performSync(() -> stateBatches.add(batch));
+                },
+                () -> {
+                    beforeMutation.run();
+                    requireFreeSpace();
+                    performSync(() -> {
+                        stateBatches.clear();
+                        durableBatchCount = 0;
+                    });
+                });
     }
 
     void countMutation() {

@@ -1,11 +1,13 @@
 package dev.troth.testkit.simulation;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The event loop and virtual clock that all simulated machines share. Not thread-safe. */
 public final class Simulation {
@@ -21,6 +23,7 @@ public final class Simulation {
     private long elapsedNanos;
     private long scheduledCount;
     private long traceHash;
+    private @Nullable Throwable nestedFailure;
 
     public Simulation(long seed) {
         this(seed, Profile.VARIED);
@@ -97,15 +100,28 @@ public final class Simulation {
         long deadlineNanos = elapsedNanos + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (events.isEmpty() || events.element().timeNanos() > deadlineNanos) {
-                elapsedNanos = deadlineNanos;
+                elapsedNanos = Math.max(elapsedNanos, deadlineNanos);
                 return condition.getAsBoolean();
             }
             Event event = events.remove();
             elapsedNanos = event.timeNanos();
             addToTrace(event.timeNanos() ^ event.sequence());
             event.action().run();
+            if (nestedFailure != null) {
+                Throwables.throwIfUnchecked(nestedFailure);
+            }
         }
         return true;
+    }
+
+    /** As {@link #tryRunUntil}, for a task that blocks. An event's failure reaches the outermost caller, whatever the task catches. */
+    void runInsideTask(BooleanSupplier condition, Duration timeout) {
+        try {
+            tryRunUntil(condition, timeout);
+        } catch (RuntimeException | Error failure) {
+            nestedFailure = failure;
+            throw failure;
+        }
     }
 
     void scheduleNanos(long delayNanos, Runnable action) {

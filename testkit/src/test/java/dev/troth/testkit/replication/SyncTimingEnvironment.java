@@ -6,6 +6,8 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** Lets a single executor time its syncs. The simulation otherwise charges them only after the task has ended. */
@@ -72,5 +74,10 @@ final class SyncTimingEnvironment implements Environment {
     @Override
     public void halt(Throwable cause) {
         delegate.halt(cause);
+    }
+
+    @Override
+    public boolean waitForCompletion(CompletableFuture<?> future, Duration timeout) {
+        return delegate.waitForCompletion(future, timeout);
     }
 }

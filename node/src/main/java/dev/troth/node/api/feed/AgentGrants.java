@@ -44,6 +44,8 @@ public final class AgentGrants implements Projection {
 
     private final Map<String, Map<String, Long>> heightsByResourceAndSubject = new HashMap<>();
     private final Map<String, NavigableMap<Long, Set<String>>> resourceIdsBySubjectAndHeight = new HashMap<>();
+    private final StateReader store;
+    private final Rules initialRules;
     private final Set<String> changedResourceIds = new LinkedHashSet<>();
 
     /** Whether every grant that can be known is present. */
@@ -56,6 +58,22 @@ public final class AgentGrants implements Projection {
 
     /** @param chain the state of the checkpoint in {@code store}, or null if it has none */
     public AgentGrants(StateReader store, @Nullable ChainState chain, Rules initialRules) {
+        this.store = store;
+        this.initialRules = initialRules;
+        loadGrants(chain);
+    }
+
+    @Override
+    public synchronized void onStateInstalled(ChainState state) {
+        heightsByResourceAndSubject.clear();
+        resourceIdsBySubjectAndHeight.clear();
+        changedResourceIds.clear();
+        loadGrants(state);
+        // If the source's grants are incomplete, the next start reads the archive.
+        isRestored = true;
+    }
+
+    private void loadGrants(@Nullable ChainState chain) {
         completeHeight = initialRules.has(Feature.EFFECT_NOTICES) ? Long.MAX_VALUE : 0;
         for (EncodedRow row : store.scan(new byte[] {ROW_PREFIX}, new byte[] {ROW_PREFIX + 1}, Integer.MAX_VALUE)) {
             String resourceId = new String(row.key(), 1, row.key().length - 1, UTF_8);

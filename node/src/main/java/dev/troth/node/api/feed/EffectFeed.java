@@ -1,5 +1,6 @@
 package dev.troth.node.api.feed;
 
+import dev.troth.core.block.ChainState;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.IssuedEffect;
@@ -106,6 +107,12 @@ public final class EffectFeed implements Projection {
         while (segments.getFirst().getCheckpointHeight() <= storedHeight) {
             segments.removeFirst();
         }
+    }
+
+    @Override
+    public synchronized void onStateInstalled(ChainState state) {
+        segments.clear();
+        segments.add(new EffectSegment(rows.readCount()));
     }
 
     private long scan(long start, long end, Predicate<String> resourceFilter, FeedPage page) {

@@ -3,6 +3,7 @@ package dev.troth.node.api.feed;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.block.ChainState;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -55,6 +56,16 @@ public final class RoundFeed implements Projection {
     /** {@code storedHeight} is that of the checkpoint in {@code store}. */
     public RoundFeed(StateReader store, long storedHeight) {
         this.store = store;
+        continueAfter(storedHeight);
+    }
+
+    @Override
+    public synchronized void onStateInstalled(ChainState state) {
+        continueAfter(state.getHeight());
+    }
+
+    private void continueAfter(long storedHeight) {
+        recentEntries.clear();
         recentStart = RoundCursor.getPosition(storedHeight + 1, 0);
         capturedEnd = recentStart;
         end = recentStart;

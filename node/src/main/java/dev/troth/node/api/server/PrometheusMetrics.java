@@ -128,6 +128,10 @@ final class PrometheusMetrics {
     private void bindMeters() {
         addStatusGauge("ready", "1 if the replica answers requests", status -> status.getReady() ? 1 : 0);
         addStatusGauge(
+                "missing.copies",
+                "Members that are not known to hold the state and every block",
+                status -> status.getMembersCount() - status.getCompleteCopyCount());
+        addStatusGauge(
                 "leader",
                 "1 if the replica leads",
                 status -> status.getRole() == ReplicaRole.REPLICA_ROLE_LEADER ? 1 : 0);

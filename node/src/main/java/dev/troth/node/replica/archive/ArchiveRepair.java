@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,9 @@ public final class ArchiveRepair {
     private final BlockTransferClient transfers;
     private volatile Runnable failureListener = () -> {};
     private volatile boolean hasQueuedSpares;
+
+    /** A skipped block that a read needs, or 0. */
+    private final AtomicLong urgentHeight = new AtomicLong();
 
     // Confined to the executor.
     private long requestedHeight;
@@ -84,6 +88,9 @@ public final class ArchiveRepair {
         try {
             return archive.read(height);
         } catch (CorruptBlockException | UncheckedIOException exception) {
+            if (height <= archive.getSkippedHeight()) {
+                urgentHeight.compareAndSet(0, height);
+            }
             if (archive.reportDamage(height)) {
                 LOGGER.warn("Cannot read an archived block: height={} cause={}", height, exception.getMessage());
                 executor.execute(() -> {
@@ -114,10 +121,14 @@ public final class ArchiveRepair {
     }
 
     /** Repairs the run of damaged blocks that starts at the requested height. Thread-safe. */
-    public void onResponse(TransferResponse response) {
+    public void onResponse(TransferResponse response, SkippedBlockVerifier verifier) {
         executor.execute(() -> {
             long firstHeight = response.getRequest().getFirstHeight();
-            repairRun(firstHeight, response.getBlocksList(), "another replica");
+            List<ArchivedBlock> blocks = response.getBlocksList();
+            repairRun(
+                    firstHeight,
+                    firstHeight <= archive.getSkippedHeight() ? verifier.selectCertifiedBlocks(blocks) : blocks,
+                    "another replica");
             if (!archive.isDamaged(firstHeight)) {
                 continueRepair();
             } else if (firstHeight == requestedHeight && !response.hasChunk()) {
@@ -158,9 +169,7 @@ public final class ArchiveRepair {
         }
         if (count > 0) {
             archive.repairAll(firstHeight, blocks.subList(0, count));
-        }
-        for (int index = 0; index < count; index++) {
-            LOGGER.info("Repaired an archived block from {}: height={}", source, firstHeight + index);
+            LOGGER.info("Repaired an archived block from {}: height={} block_count={}", source, firstHeight, count);
         }
     }
 
@@ -192,7 +201,14 @@ public final class ArchiveRepair {
         if (hasAskedAll && emptyResponseCount > 0) {
             failureListener.run();
         }
-        HeightRange range = archive.findDamagedRange(hasAskedAll ? requestedHeight + 1 : requestedHeight);
+        long nextHeight = hasAskedAll ? requestedHeight + 1 : requestedHeight;
+        long urgent = urgentHeight.get();
+        if (urgent > 0 && (!archive.isDamaged(urgent) || (hasAskedAll && urgent == requestedHeight))) {
+            urgentHeight.set(0);
+        } else if (urgent > 0) {
+            nextHeight = urgent;
+        }
+        HeightRange range = archive.findDamagedRange(nextHeight);
         if (range == null) {
             range = archive.findDamagedRange(1);
         }

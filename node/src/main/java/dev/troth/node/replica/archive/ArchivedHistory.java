@@ -11,6 +11,7 @@ import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.KeySet;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +30,18 @@ import org.jspecify.annotations.Nullable;
 public final class ArchivedHistory implements BlockHistory {
     private record QueuedBlock(long height, ArchivedBlock block, Runnable onWritten) {}
 
+    /** Gets the heights that survive power loss: up to which the archive has no gap, and of its last block. */
+    public interface DurabilityListener {
+        void onDurable(long completeHeight, long lastHeight);
+    }
+
     private static final Duration SYNC_INTERVAL = Duration.ofMillis(250);
     private static final int RECENT_CERTIFICATE_COUNT = 2048;
 
     private final BlockArchive archive;
     private final SerialExecutor executor;
     private final ArchiveRepair repair;
-    private final LongConsumer onDurable;
+    private final DurabilityListener onDurable;
     private final Map<Long, ArchivedBlock> unwrittenBlocks = new ConcurrentHashMap<>();
     private final Map<Long, Certificate> recentCertificates = new ConcurrentHashMap<>();
     private final Map<Long, Certificate> epochEndCertificates = new ConcurrentHashMap<>();
@@ -48,13 +53,13 @@ public final class ArchivedHistory implements BlockHistory {
     // The archive executor's state.
     private long durableHeight = -1;
 
-    /** {@code onDurable} is told, on {@code executor}, the height up to which the archive survives power loss. */
+    /** {@code onDurable} is called on {@code executor}. */
     public ArchivedHistory(
             BlockArchive archive,
             SerialExecutor executor,
             ArchiveRepair repair,
             @Nullable ChainState loadedState,
-            LongConsumer onDurable) {
+            DurabilityListener onDurable) {
         this.archive = archive;
         this.executor = executor;
         this.repair = repair;
@@ -106,8 +111,9 @@ public final class ArchivedHistory implements BlockHistory {
         if (height > durableHeight) {
             archive.sync();
             durableHeight = height;
-            onDurable.accept(height);
         }
+        archive.forgetFilledGap();
+        onDurable.onDurable(archive.getCompleteHeight(), height);
     }
 
     /** Loads the organization's own key history, which every receipt needs. Returns false while a part is damaged. */
@@ -118,7 +124,29 @@ public final class ArchivedHistory implements BlockHistory {
     }
 
     public long getDurableHeight() {
-        return archive.getSyncedHeight();
+        return archive.getCompleteHeight();
+    }
+
+    public long getArchiveHeight() {
+        return archive.getHeight();
+    }
+
+    /** Returns whether a block that a state transfer has skipped is still missing. */
+    public boolean lacksSkippedBlocks() {
+        return archive.getSkippedHeight() > 0;
+    }
+
+    /** Leaves the blocks up to {@code height} to the repair. Call it on the archive executor. */
+    public void skipTo(long height) {
+        archive.skipTo(height);
+    }
+
+    /** Continues from an installed checkpoint. {@code keyHistory} is verified, and starts at epoch 0. */
+    public void installState(ChainState state, List<Certificate> keyHistory) {
+        for (int epoch = 0; epoch < state.getEpochEndHeights().size(); epoch++) {
+            epochEndCertificates.put(state.getEpochEndHeights().get(epoch), Certificates.copy(keyHistory.get(epoch)));
+        }
+        chainState = state;
     }
 
     boolean hasBlock(long height) {
@@ -190,6 +218,24 @@ public final class ArchivedHistory implements BlockHistory {
         }
         BlockHeader next = findHeader(height + 1);
         return next == null ? null : next.getPreviousHash();
+    }
+
+    /** Returns null if {@code epoch} has not begun here, or the block that begins it is missing. */
+    @Nullable
+    KeySet findKeySet(KeySet initialKeySet, long epoch) {
+        ChainState state = chainState;
+        if (epoch == 0) {
+            return initialKeySet;
+        }
+        if (state == null || Long.compareUnsigned(epoch, state.getKeySet().getEpoch()) > 0) {
+            return null;
+        }
+        if (epoch == state.getKeySet().getEpoch()) {
+            return state.getKeySet();
+        }
+        Certificate epochEnd =
+                findEpochEndCertificate(state.getEpochEndHeights().get(Math.toIntExact(epoch - 1)));
+        return epochEnd == null ? null : Certificates.getTrustedHeader(epochEnd).getNextKeySet();
     }
 
     private void writeQueuedBlocks() {

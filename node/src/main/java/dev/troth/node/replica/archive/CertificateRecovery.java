@@ -35,7 +35,7 @@ public record CertificateRecovery(
         for (ByteString bytes :
                 selectLinkedHeaders(response.getUncertifiedHeadersList().subList(0, count), lastHash)) {
             BlockHeader header = parseHeader(bytes);
-            KeySet keySet = findKeySet(state, header.getKeyEpoch());
+            KeySet keySet = history.findKeySet(initialKeySet, header.getKeyEpoch());
             if (keySet != null) {
                 certifier.signCertifiedHeader(header.getHeight(), keySet, bytes);
             }
@@ -56,17 +56,6 @@ public record CertificateRecovery(
     private @Nullable ByteString findHeaderHash(long height) {
         ByteString rebuilt = rebuilder.findHeaderHash(height);
         return rebuilt == null ? history.findHeaderHash(height) : rebuilt;
-    }
-
-    private @Nullable KeySet findKeySet(ChainState state, long epoch) {
-        if (epoch == state.getKeySet().getEpoch()) {
-            return state.getKeySet();
-        }
-        if (epoch == 0) {
-            return initialKeySet;
-        }
-        BlockHeader epochEnd = history.findHeader(state.getEpochEndHeights().get(Math.toIntExact(epoch - 1)));
-        return epochEnd == null ? null : epochEnd.getNextKeySet();
     }
 
     private static BlockHeader parseHeader(ByteString bytes) {

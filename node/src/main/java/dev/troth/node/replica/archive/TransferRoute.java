@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The state of the transfers from one replica for one purpose. The size of a response and its timeout follow the measured
  * durations, so that a narrow link is neither occupied for long nor mistaken for a dead one. Not thread-safe.
  */
-final class TransferRoute {
+public final class TransferRoute {
     private static final int MIN_RESPONSE_BYTES = 16 << 10;
     private static final long TARGET_TRANSFER_NANOS = Duration.ofMillis(250).toNanos();
     private static final long MAX_ROUND_TRIP_NANOS = Duration.ofSeconds(2).toNanos();
@@ -29,11 +29,11 @@ final class TransferRoute {
     private int partialChecksum;
     private ByteString partialBytes = ByteString.EMPTY;
 
-    int getMaxBytes() {
+    public int getMaxBytes() {
         return maxBytes;
     }
 
-    long getTimeoutNanos() {
+    public long getTimeoutNanos() {
         return timeoutNanos;
     }
 
@@ -46,13 +46,13 @@ final class TransferRoute {
         return consecutiveTimeoutCount <= 1;
     }
 
-    void onTimeout() {
+    public void onTimeout() {
         consecutiveTimeoutCount++;
         timeoutNanos = Math.max(timeoutNanos, Math.min(2 * timeoutNanos, MAX_BACKOFF_NANOS));
         maxBytes = Math.max(maxBytes / 2, MIN_RESPONSE_BYTES);
     }
 
-    void onResponse(int responseBytes, long elapsedNanos) {
+    public void onResponse(int responseBytes, long elapsedNanos) {
         consecutiveTimeoutCount = 0;
         boolean hasRoundTrip = roundTripNanos < MAX_ROUND_TRIP_NANOS;
         roundTripNanos = Math.min(roundTripNanos, elapsedNanos);

@@ -117,6 +117,12 @@ public final class Certifier {
         }
     }
 
+    /** Continues after {@code height}. No block may be waiting. */
+    public void skipTo(long height) {
+        inbox.skipTo(height);
+        offeredCertificates.headMap(height, true).clear();
+    }
+
     /** Returns whether a sealed block waits for its certificate. */
     public boolean isWaiting() {
         return !pendingBlocks.isEmpty();

@@ -52,4 +52,9 @@ final class SignatureInbox {
         certifiedHeight = height;
         signatures.remove(height);
     }
+
+    synchronized void skipTo(long height) {
+        certifiedHeight = height;
+        signatures.headMap(height, true).clear();
+    }
 }

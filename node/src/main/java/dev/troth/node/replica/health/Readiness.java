@@ -14,6 +14,7 @@ import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,6 +24,9 @@ import java.util.function.LongSupplier;
 public final class Readiness {
     /** A replica that is further behind the log would only make its clients wait for a timeout. */
     public static final long MAX_LAG_BLOCKS = 256;
+
+    /** Begins the {@code wait_reason} of a replica that has caught up through a state transfer. */
+    public static final String COPYING_REASON = "it is copying the history from the other replicas";
 
     private final String replicaId;
     private final KeySet initialKeySet;
@@ -34,8 +38,10 @@ public final class Readiness {
     private final ArchiveRepair repair;
     private final ProgressMonitor progress;
     private final LongSupplier maxReportedHeight;
+    private final BooleanSupplier isCopyingHistory;
     private volatile long requiredHeight = Long.MAX_VALUE;
     private volatile long publishedHeight;
+    private long minRequiredHeight = 1;
     private boolean probing;
 
     public Readiness(
@@ -48,7 +54,8 @@ public final class Readiness {
             BlockSigner signer,
             ArchiveRepair repair,
             ProgressMonitor progress,
-            LongSupplier maxReportedHeight) {
+            LongSupplier maxReportedHeight,
+            BooleanSupplier isCopyingHistory) {
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
         this.executor = executor;
@@ -59,6 +66,7 @@ public final class Readiness {
         this.repair = repair;
         this.progress = progress;
         this.maxReportedHeight = maxReportedHeight;
+        this.isCopyingHistory = isCopyingHistory;
         this.publishedHeight = history.getCertifiedHeight();
     }
 
@@ -75,7 +83,7 @@ public final class Readiness {
                         (height, failure) -> {
                             probing = false;
                             if (failure == null) {
-                                requiredHeight = Math.min(requiredHeight, Math.max(1, height));
+                                requiredHeight = Math.min(requiredHeight, Math.max(minRequiredHeight, height));
                             }
                         },
                         executor);
@@ -88,6 +96,24 @@ public final class Readiness {
     /** Returns whether {@code height} is known to have been committed after this process started. */
     public boolean isCommittedAfterStart(long height) {
         return height > requiredHeight;
+    }
+
+    /** Returns whether this process may have answered a request. */
+    public boolean hasCaughtUpOnce() {
+        return publishedHeight >= requiredHeight;
+    }
+
+    /** Answers nothing before a block above {@code height} is published. Call it on the publish executor, unless {@link #hasCaughtUpOnce}. */
+    public void requireHeightAbove(long height) {
+        minRequiredHeight = height + 1;
+        if (requiredHeight < minRequiredHeight) {
+            requiredHeight = minRequiredHeight;
+        }
+    }
+
+    /** Returns whether this replica is known to hold the state and every block, so that another disk may be lost. */
+    public boolean hasCompleteCopy() {
+        return hasCaughtUpOnce() && getMissingDataReason().isEmpty();
     }
 
     public boolean isCaughtUp() {
@@ -114,15 +140,8 @@ public final class Readiness {
         LogStatus logStatus = progress.isLogStalled() ? log.getStatus().withoutLeader() : log.getStatus();
         ChainState state = history.getChainState();
         String waitReason = getWaitReason(logStatus);
-        Long damagedHeight = repair.findFirstDamagedHeight();
-        if (waitReason.isEmpty() && damagedHeight != null) {
-            waitReason = "its archive is damaged at height=" + damagedHeight + ", and it waits for another replica's"
-                    + " copy; it serves meanwhile, but erase no other disk";
-        }
-        long discardedHeight = log.getDiscardedHeight();
-        if (waitReason.isEmpty() && history.getDurableHeight() < discardedHeight) {
-            waitReason = "its archive is not yet durable up to height=" + discardedHeight
-                    + ", and its log lacks those blocks; it serves meanwhile, but erase no other disk";
+        if (waitReason.isEmpty()) {
+            waitReason = getMissingDataReason();
         }
         if (waitReason.isEmpty()) {
             waitReason = progress.getStorageStallReason();
@@ -146,6 +165,23 @@ public final class Readiness {
     public KeySet getKeySet() {
         ChainState state = history.getChainState();
         return state == null ? initialKeySet : state.getKeySet();
+    }
+
+    private String getMissingDataReason() {
+        if (isCopyingHistory.getAsBoolean() || history.lacksSkippedBlocks()) {
+            return COPYING_REASON + ", and its archive lacks " + repair.getDamagedCount()
+                    + " blocks; it votes and serves meanwhile, but erase no other disk";
+        }
+        Long damagedHeight = repair.findFirstDamagedHeight();
+        if (damagedHeight != null) {
+            return "its archive is damaged at height=" + damagedHeight + ", and it waits for another replica's"
+                    + " copy; it serves meanwhile, but erase no other disk";
+        }
+        long discardedHeight = log.getDiscardedHeight();
+        return history.getDurableHeight() >= discardedHeight
+                ? ""
+                : "its archive is not yet durable up to height=" + discardedHeight
+                        + ", and its log lacks those blocks; it serves meanwhile, but erase no other disk";
     }
 
     private String getWaitReason(LogStatus logStatus) {

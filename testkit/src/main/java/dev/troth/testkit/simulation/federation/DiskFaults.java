@@ -195,8 +195,8 @@ record DiskFaults(
         disk.syncDirectory();
     }
 
-    private @Nullable Runnable loseData(
-            SimulatedOrganization organization, SimulatedReplica replica, Consumer<SimulatedStorage> damage) {
+    @Nullable
+    Runnable loseData(SimulatedOrganization organization, SimulatedReplica replica, Consumer<SimulatedStorage> damage) {
         if (replica.isDecommissioned() || !budget.allowsLoss(organization)) {
             return null;
         }

@@ -143,10 +143,12 @@ public final class Scenario {
         SimulatedNetwork network = context.getSimulation().getNetwork();
         var tamperer = new SliceTamperer(context);
         network.setFrameInterceptor(tamperer);
+        var diskFaults = new DiskFaults(context, context.createChoices(), victims, budget, networkFaults);
         return Stream.of(
                         new ProcessFaults(context.createChoices(), victims).listFaults(),
                         networkFaults.listFaults(),
-                        new DiskFaults(context, context.createChoices(), victims, budget, networkFaults).listFaults(),
+                        diskFaults.listFaults(),
+                        new TransferFaults(context, context.createChoices(), victims, diskFaults).listFaults(),
                         tamperer.listFaults(),
                         reconfigurations.listFaults())
                 .flatMap(List::stream)

@@ -1,9 +1,12 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.block.ChainState;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateReader;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
+import dev.troth.node.history.BlockListener;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.replica.admin.StartIdFile;
@@ -36,6 +39,7 @@ final class SimulatedReplica {
     private final Map<Long, Runnable> connectionResets = new LinkedHashMap<>();
     private ReplicaConfig config;
     private @Nullable Program program;
+    private Runnable installationListener = () -> {};
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
@@ -90,6 +94,17 @@ final class SimulatedReplica {
         program = machine.startProgram(environment -> {
             var replica = new Replica(environment, config);
             replica.addListener(monitor);
+            replica.addListener(new BlockListener() {
+                @Override
+                public void onCertified(CertifiedBlock block) {}
+
+                @Override
+                public void onStateInstalled(ChainState state) {
+                    Runnable listener = installationListener;
+                    installationListener = () -> {};
+                    listener.run();
+                }
+            });
             var service = new TrothService(environment, replica);
             replica.start();
             // The operator repeats the bootstrap until the organization has a block.
@@ -120,6 +135,11 @@ final class SimulatedReplica {
         decommissioned = true;
         machine.losePower();
         resetClientConnections();
+    }
+
+    /** {@code listener} runs once, inside the process, when it has next installed the state of another replica. */
+    void setInstallationListener(Runnable listener) {
+        installationListener = listener;
     }
 
     /** Allows the running process to halt on a corrupt Raft log. */
@@ -195,6 +215,8 @@ final class SimulatedReplica {
                     long height = current.replica().getHistory().getCertifiedHeight();
                     context.schedule(Duration.ZERO, () -> requireCaughtUp(height, current.requiredHeight()));
                     deliver.accept(new Reply.Success<>(value));
+                } else if (!current.equals(program) || !machine.isRunning()) {
+                    reset.run();
                 } else {
                     context.schedule(Duration.ZERO, () -> deliver.accept(toReply(failure)));
                 }
@@ -227,11 +249,17 @@ final class SimulatedReplica {
         connectionResets.values().forEach(Runnable::run);
     }
 
-    /** A full disk and a damaged Raft log are the only faults within the model that may halt a replica. A supervisor then restarts it. */
+    /** A full disk, a damaged Raft log and the loss of every source of a history copy are the only faults within the model that may halt a replica. A supervisor then restarts it. */
     private void onHalted(Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SimulatedStorage.DiskFullException) {
                 context.recordStep("replica.halt_on_full_disk", this);
+                context.schedule(RESTART_DELAY, this::start);
+                return;
+            }
+            if (cause instanceof RecoverableCorruptionException
+                    && String.valueOf(cause.getMessage()).contains("every source has restarted")) {
+                context.recordStep("replica.halt_without_history_source", this);
                 context.schedule(RESTART_DELAY, this::start);
                 return;
             }

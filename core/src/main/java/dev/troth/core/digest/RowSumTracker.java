@@ -1,0 +1,59 @@
+package dev.troth.core.digest;
+
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Advances the sum of one part of the state from checkpoint to checkpoint. Not thread-safe. */
+final class RowSumTracker {
+    /** Most rows that change did so in one of this many previous checkpoints, and need no read from the store. */
+    private static final int MIN_RECENT_COUNT = 2;
+
+    private final StateReader store;
+    private final RowSum sum;
+
+    /** The last checkpoints, newest first. They include all that the store may still lack. */
+    private final Deque<CheckpointEntries> recent = new ArrayDeque<>();
+
+    private final EntryHashes removed = new EntryHashes(0);
+    private final EntryHashes added = new EntryHashes(0);
+
+    RowSumTracker(StateReader store, RowSum sum) {
+        this.store = store;
+        this.sum = sum;
+    }
+
+    RowSum getSum() {
+        return sum;
+    }
+
+    /** @param rows with distinct keys in ascending order, and without packs */
+    void applyRows(long height, long storedHeight, List<EncodedRow> rows) {
+        // The store may advance during the reads below, but only by rows that `recent` has too.
+        while (recent.size() > MIN_RECENT_COUNT && recent.getLast().getHeight() <= storedHeight) {
+            recent.removeLast();
+        }
+        recent.forEach(CheckpointEntries::beginSearch);
+        var written = new CheckpointEntries(height, rows);
+        for (EncodedRow row : rows) {
+            loadPreviousHashes(row.key());
+            sum.hashRow(row.key(), row.value(), added);
+            sum.replaceEntries(removed, added);
+            written.addRow(row.key(), added);
+        }
+        recent.addFirst(written);
+    }
+
+    /** Sets {@link #removed} to the entries of the row before this checkpoint. */
+    private void loadPreviousHashes(byte[] key) {
+        removed.clear();
+        for (CheckpointEntries checkpoint : recent) {
+            if (checkpoint.copyHashes(key, removed)) {
+                return;
+            }
+        }
+        sum.hashRow(key, store.get(key), removed);
+    }
+}

@@ -1,0 +1,68 @@
+# Voting before the history has arrived
+
+## Problem
+
+An empty replica executed every block: 57 s after 4 million pledges, and days after a year, during which a group of three tolerates no
+fault. Copying the whole store, as bf289fd did, is ten times faster and still linear. The obstacle is that the fold reads history:
+each pledge is checked against every name ever used, and an acknowledgement changes a retired round.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| How to execute without history | Scope names to rounds | Changes the promise that a name is unique, and the fold still reads retired rounds |
+| | The leader logs each lookup's result in the block | Puts a lookup before every proposal, for ever, to serve a rare case. Retired rounds are not immutable either |
+| | Prefetch every key that a block can read | Repeats the fold's logic, timers included. A missed key is a crash that only a transfer shows |
+| | **The store reads through to a snapshot that the others retain** | No rule knows of it, and a complete replica pays nothing |
+| How to trust such a read | A Merkle tree of the history | Random names rewrite a path each ([state-digest.md](state-digest.md)) |
+| | Ask one source | Its wrong row would get the receiver's signature, and two of three certify |
+| | **Ask all, compare, and verify the whole copy's sum afterwards** | With one source left, the answer rests on its checksums |
+| How to install | Restart inside the process | A restart is a recovery, and needs every member |
+| | **Replace the state of a process that has answered nothing** | Raft never notices, and no forwarded command can be skipped. Five listeners reload |
+| What to send | RocksDB's files | They mix live state and history, and the simulation has no RocksDB |
+| | **Rows** | The simulation runs the production code |
+
+A read that blocks needed a simulation that can block. `waitForCompletion` runs the other events below the waiting task.
+
+## The defects of the earlier transfer
+
+| Defect | Now | Case of `StateTransferTest` |
+| --- | --- | --- |
+| Reported an archived height above missing blocks | A durable marker holds the reported height below the gap | `reportsNoSkippedBlockAsArchivedAcrossARestart` |
+| Was ready without its blocks | Ready only with both copies | `groupReportsAMissingCopy...` |
+| Skipped the rollback check for a missing block | The read fails and fetches that block first, and the peer repeats its certificate. Unresolved evidence forbids a transfer | `fetchesASkippedBlockFirstIfAReadNeedsIt` covers only the fetch |
+| Installed a height beyond the log | Waits for the log's commit | `installsNoCheckpointAboveItsLog` |
+| Had a fixed timeout | Chunks follow the link | `sendsTheStateAboutOnce...` |
+| Trusted token rows outside the digest | The API loads the certified rows | `acceptsNoTokenThatTheDigestDoesNotCover` |
+
+## Measurements
+
+`troth bench recovery empty_disk`, without load, after `bench steady` on two organizations. All six replicas shared 4 cores of a machine with a load average of 40 to 54. Seconds from the launch:
+
+| Acknowledged pledges | State, archive | API listens | Votes | Has everything |
+| --- | --- | --- | --- | --- |
+| 13,000, and 68,000 refused | 17, 12 MB | 3.3, 3.5, 2.2 | 4.6, 4.0, 2.8 | 6.4, 4.8, 4.0 |
+| 771,000 | 85, 149 MB | 3.9, 4.2, 4.1 | 6.0, 7.2, 6.3 | 15.8, 16.1, 15.0 |
+
+The second history also has more live state: twice the resources, and its commitments. Millions of pledges were not measured.
+
+## What failed
+
+- Each key range took two round trips, about 30 in all. At a round trip of 1 s that was slower than executing 1,200 blocks. One query now has all ranges.
+- Repeating a request after a timeout sent 28 to 39% more bytes at 256 kbit/s, because the Raft log shared the link. A request is now repeated only after a later one has been answered. The larger cause was leaving a source after 3 s of silence: one response took 4.7 s, and each change discarded a partial row. The limit is now 10 s.
+- Holding the reported height at 0 would also have kept the receiver's own log for the whole copy. It now discards what a majority without it has archived.
+- A damage marker for each missing segment is linear in the history. Only the ends of a gap have one; a missing file shows the rest.
+
+## Costs and limits
+
+- A history that is all live state moves about three times the bytes: the state, and then inputs and events, where execution needed only the inputs.
+- A restart during the copy of the rows starts that copy again. The blocks' copy continues.
+- The feeds are in no digest, because replicas' rows can differ. A source's wrong feed row with a valid checksum is copied.
+- `troth backup restore` still replays the backup in order to verify it.
+
+## Moving history out later
+
+Packs are immutable and are each one entry of the sum, archive segments are files, and every reader of the history goes through `StateReader`, which may now block.
+So a store can keep only the hash index, at 11.4 bytes a name, and fetch packs and retired rounds from elsewhere without a change of the rules.

@@ -1,0 +1,69 @@
+package dev.troth.node.transfer;
+
+import dev.troth.core.digest.RowSum;
+import dev.troth.core.digest.StateParts;
+import dev.troth.core.digest.StoredSum;
+import dev.troth.core.store.EncodedRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Downloads a checkpoint's live state into memory, and verifies it. Confined to one executor. */
+final class LiveStateDownload {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LiveStateDownload.class);
+
+    private final Executor executor;
+    private final SourceSet sources;
+    private final StoredSum certified;
+    private final List<EncodedRow> rows = new ArrayList<>();
+    private RowSum sum;
+    private RowDownload download;
+    private boolean isVerified;
+
+    LiveStateDownload(Executor executor, SourceSet sources, StoredSum certified) {
+        this.executor = executor;
+        this.sources = sources;
+        this.certified = certified;
+        restartDownload();
+    }
+
+    /** Call it periodically. Returns the rows once they are verified, and null before. */
+    @Nullable
+    List<EncodedRow> pollRows() {
+        download.selectSource();
+        return isVerified ? rows : null;
+    }
+
+    void cancel() {
+        download.cancel();
+    }
+
+    private void restartDownload() {
+        rows.clear();
+        sum = RowSum.createLiveSum();
+        download = new RowDownload(
+                executor, sources, TransferRanges.IMMEDIATE, /* needsPacks= */ false, this::addPage, this::verifyRows);
+    }
+
+    private void addPage(List<EncodedRow> page) {
+        page.stream().filter(row -> StateParts.isLive(row.key())).forEach(sum::addRow);
+        rows.addAll(page);
+    }
+
+    private void verifyRows() {
+        isVerified = certified.sum().hasLiveSum(sum);
+        if (isVerified) {
+            rows.add(certified.toRow());
+        } else {
+            LOGGER.warn(
+                    "Discarded live state that does not have the certified digest: replica={} height={}",
+                    download.getSourceId(),
+                    certified.height());
+            sources.removeSource(download.getSourceId());
+            restartDownload();
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package dev.troth.node.transfer;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.KeyHasher;
+import dev.troth.core.store.Packs;
+import dev.troth.core.store.StateSnapshot;
+import dev.troth.core.store.StateStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's store. After an installation of live state, and until its copy of the history is verified, it reads each
+ * deferred row that no later checkpoint has written from a {@link RemoteSnapshot}. Such a read blocks. Thread-safe.
+ */
+final class ReadThroughStore implements StateStore {
+    /** Exists from the first write of an installation until the history is verified. */
+    private static final byte[] INCOMPLETE_KEY = {TransferRanges.FIRST_LOCAL_PREFIX};
+
+    /** Precedes the key of a deferred row that a checkpoint has written or deleted since the installation. */
+    private static final byte OVERWRITTEN_PREFIX = TransferRanges.FIRST_LOCAL_PREFIX + 1;
+
+    private static final byte[] NO_BYTES = {};
+    private static final int MAX_DELETION_COUNT = 16_384;
+
+    private final StateStore local;
+    private volatile @Nullable RemoteSnapshot remote;
+
+    /** Empties {@code local} if an earlier process left it incomplete. */
+    ReadThroughStore(StateStore local) {
+        this.local = local;
+        if (local.get(INCOMPLETE_KEY) != null) {
+            local.clear();
+        }
+    }
+
+    boolean isComplete() {
+        return remote == null;
+    }
+
+    /** Replaces the contents with {@code rows}. No other read or write may be running. */
+    synchronized void installRows(List<EncodedRow> rows, RemoteSnapshot snapshot) {
+        local.clear();
+        remote = snapshot;
+        List<EncodedRow> batch = new ArrayList<>(rows);
+        batch.add(new EncodedRow(INCOMPLETE_KEY, NO_BYTES));
+        local.write(batch);
+    }
+
+    /** Stores deferred rows and packs of the installed checkpoint. */
+    synchronized void writeCopies(List<EncodedRow> rows) {
+        local.write(rows.stream().filter(row -> isRemote(row.key())).toList());
+    }
+
+    /** Returns whether the local store has {@code key}, which is packed. */
+    boolean hasLocalEntry(byte[] key) {
+        return local.get(key) != null;
+    }
+
+    synchronized void markComplete() {
+        local.write(List.of(new EncodedRow(INCOMPLETE_KEY, null)));
+        remote = null;
+    }
+
+    /** Call it after {@link #markComplete}. Markers that a crash leaves have no effect. */
+    void deleteMarkers() {
+        byte[] start = {OVERWRITTEN_PREFIX};
+        byte[] end = {(byte) (OVERWRITTEN_PREFIX + 1)};
+        while (true) {
+            List<EncodedRow> rows = local.scan(start, end, MAX_DELETION_COUNT);
+            if (rows.isEmpty()) {
+                return;
+            }
+            local.write(
+                    rows.stream().map(row -> new EncodedRow(row.key(), null)).toList());
+            start = rows.getLast().key();
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return isComplete() ? local.get(key) : getAll(List.of(key)).getFirst();
+    }
+
+    @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        RemoteSnapshot snapshot = remote;
+        List<ByteString> remoteKeys = snapshot == null ? List.of() : selectRemoteKeys(keys);
+        // The markers are deleted once the store is complete, so the selection is valid only before that.
+        if (snapshot == null || isComplete()) {
+            return local.getAll(keys);
+        }
+        Map<ByteString, ByteString> remoteValues = new HashMap<>();
+        snapshot.readValues(remoteKeys, remoteValues::put);
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (byte[] key : keys) {
+            ByteString value = remoteValues.get(ByteString.copyFrom(key));
+            values.add(value != null ? value.toByteArray() : local.get(key));
+        }
+        return values;
+    }
+
+    @Override
+    public void prefetchRows(List<byte[]> keys) {
+        RemoteSnapshot snapshot = remote;
+        if (snapshot != null) {
+            snapshot.readValues(selectRemoteKeys(keys), (_, _) -> {});
+        }
+    }
+
+    /** No deferred row that is scanned may have been deleted. */
+    @Override
+    public List<EncodedRow> scan(byte[] start, byte[] end, int limit) {
+        RemoteSnapshot snapshot = remote;
+        if (snapshot == null || !TransferRanges.isDeferred(start)) {
+            return local.scan(start, end, limit);
+        }
+        Set<EncodedRow> rows = new TreeSet<>(EncodedRow.KEY_ORDER);
+        rows.addAll(local.scan(start, end, limit));
+        rows.addAll(snapshot.scanRows(start, end, limit));
+        return rows.stream().limit(limit).toList();
+    }
+
+    @Override
+    public synchronized void write(List<EncodedRow> rows) {
+        if (isComplete()) {
+            local.write(rows);
+            return;
+        }
+        List<EncodedRow> batch = new ArrayList<>(rows);
+        rows.stream()
+                .filter(row -> TransferRanges.isDeferred(row.key()))
+                .forEach(row -> batch.add(new EncodedRow(getMarkerKey(row.key()), NO_BYTES)));
+        local.write(batch);
+    }
+
+    @Override
+    public long getPackCount() {
+        return local.getPackCount();
+    }
+
+    @Override
+    public byte[] readPack(long packNumber) {
+        return local.readPack(packNumber);
+    }
+
+    @Override
+    public KeyHasher getKeyHasher() {
+        return local.getKeyHasher();
+    }
+
+    /** Requires {@link #isComplete}. */
+    @Override
+    public StateSnapshot openSnapshot() {
+        return local.openSnapshot();
+    }
+
+    @Override
+    public synchronized void clear() {
+        local.clear();
+        remote = null;
+    }
+
+    @Override
+    public void close() {
+        local.close();
+    }
+
+    private List<ByteString> selectRemoteKeys(List<byte[]> keys) {
+        return keys.stream().filter(this::isRemote).map(ByteString::copyFrom).toList();
+    }
+
+    private boolean isRemote(byte[] key) {
+        return Packs.isPacked(key) || (TransferRanges.isDeferred(key) && local.get(getMarkerKey(key)) == null);
+    }
+
+    private static byte[] getMarkerKey(byte[] key) {
+        return ByteBuffer.allocate(1 + key.length)
+                .put(OVERWRITTEN_PREFIX)
+                .put(key)
+                .array();
+    }
+}

@@ -1,0 +1,129 @@
+package dev.troth.node.transfer;
+
+import dev.troth.proto.StateQuery;
+import dev.troth.proto.StateResult;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas that retain one checkpoint, and whether each answers. Thread-safe. */
+final class SourceSet {
+    private static final long RENEWAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A change of source discards a partly received row, and one response can occupy a narrow link for seconds. */
+    private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final class Source {
+        long heardNanos;
+        boolean isSlow;
+        CompletableFuture<StateResult> renewal = CompletableFuture.completedFuture(StateResult.getDefaultInstance());
+
+        Source(long nowNanos) {
+            heardNanos = nowNanos;
+        }
+    }
+
+    private final LongSupplier nanoClock;
+    private final SourceClient client;
+    private final long height;
+    private final Map<String, Source> sourcesById = new LinkedHashMap<>();
+    private long renewedNanos;
+
+    /** @param sourceIds in the order of preference */
+    SourceSet(LongSupplier nanoClock, SourceClient client, long height, List<String> sourceIds) {
+        this.nanoClock = nanoClock;
+        this.client = client;
+        this.height = height;
+        renewedNanos = nanoClock.getAsLong();
+        sourceIds.forEach(id -> sourcesById.put(id, new Source(renewedNanos)));
+    }
+
+    long getHeight() {
+        return height;
+    }
+
+    /** As {@link SourceClient#sendQuery}. A source that has lost the checkpoint leaves this set. */
+    CompletableFuture<StateResult> sendQuery(String sourceId, StateQuery.Builder query) {
+        CompletableFuture<StateResult> call =
+                client.sendQuery(sourceId, query.setHeight(height).build());
+        var _ = call.thenAccept(result -> {
+            if (result.getUnavailable()) {
+                removeSource(sourceId);
+            }
+        });
+        return call;
+    }
+
+    synchronized List<String> listIds() {
+        return List.copyOf(sourcesById.keySet());
+    }
+
+    synchronized void removeSource(String sourceId) {
+        sourcesById.remove(sourceId);
+    }
+
+    synchronized void recordResponse(String sourceId) {
+        Source source = sourcesById.get(sourceId);
+        if (source != null) {
+            source.heardNanos = nanoClock.getAsLong();
+        }
+    }
+
+    /** Lookups do not wait for a slow source until it has answered the next renewal. */
+    synchronized void markSlow(String sourceId) {
+        Source source = sourcesById.get(sourceId);
+        if (source != null) {
+            source.isSlow = true;
+        }
+    }
+
+    synchronized boolean isSlow(String sourceId) {
+        Source source = sourcesById.get(sourceId);
+        return source == null || source.isSlow;
+    }
+
+    /** Returns {@code currentId} unless another source has answered much later, or null if no source is left. */
+    synchronized @Nullable String selectSource(String currentId) {
+        long nowNanos = nanoClock.getAsLong();
+        long minSilenceNanos = getMinSilenceNanos();
+        List<String> responsiveIds = sourcesById.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getValue().heardNanos - minSilenceNanos <= MAX_SILENCE_NANOS)
+                .map(Map.Entry::getKey)
+                .toList();
+        return responsiveIds.contains(currentId)
+                ? currentId
+                : responsiveIds.stream().findFirst().orElse(null);
+    }
+
+    /** Returns whether every source has lost the checkpoint, or is silent for {@link RemoteSnapshot#TIMEOUT}. */
+    synchronized boolean isExhausted() {
+        return getMinSilenceNanos() >= RemoteSnapshot.TIMEOUT.toNanos();
+    }
+
+    /** Repeats overdue requests, and renews the leases. Call it periodically. */
+    synchronized void repeatRequests() {
+        client.repeatOverdueRequests();
+        if (nanoClock.getAsLong() - renewedNanos < RENEWAL_INTERVAL_NANOS) {
+            return;
+        }
+        renewedNanos = nanoClock.getAsLong();
+        new LinkedHashMap<>(sourcesById).forEach((id, source) -> {
+            source.isSlow &= !source.renewal.isDone();
+            if (source.renewal.isDone()) {
+                source.renewal = sendQuery(id, StateQuery.newBuilder());
+            }
+        });
+    }
+
+    private long getMinSilenceNanos() {
+        long nowNanos = nanoClock.getAsLong();
+        return sourcesById.values().stream()
+                .mapToLong(source -> nowNanos - source.heardNanos)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,245 @@
+package dev.troth.node.transfer;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.core.digest.StoredSum;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateStore;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.node.group.GroupMessages;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Federation;
+import dev.troth.proto.StateTraffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a replica that lacks most of the history continue from the other replicas' checkpoint, and serves such replicas.
+ * A transfer has four steps: collect offers, download the live state, install it, and copy the history. Execution pauses
+ * for the first three. If one of them fails, the replica executes blocks and tries again later. journal/state-transfer.md
+ * has the reasoning.
+ */
+public final class StateTransfer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+    private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration INSTALLATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+
+    private final Environment environment;
+    private final SerialExecutor executor;
+    private final GroupMesh links;
+    private final Federation federation;
+    private final String organizationId;
+    private final long minSkippedBlockCount;
+    private final ReadThroughStore store;
+    private final RetainedSnapshots snapshots;
+    private final SourceClient client;
+
+    private volatile @Nullable SourceSet sources;
+    private volatile boolean pausesExecution;
+    private volatile boolean hasInstalled;
+    private volatile long nextAttemptNanos;
+
+    // Confined to the executor.
+    private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
+    private long stepStartNanos;
+
+    /** A replica that is at most {@code minSkippedBlockCount} blocks behind executes them. */
+    public StateTransfer(
+            Environment environment,
+            GroupMesh links,
+            Federation federation,
+            String organizationId,
+            long minSkippedBlockCount) {
+        this.environment = environment;
+        this.links = links;
+        this.federation = federation;
+        this.organizationId = organizationId;
+        this.minSkippedBlockCount = minSkippedBlockCount;
+        executor = environment.createExecutor("state-transfer");
+        store = new ReadThroughStore(environment.openStateStore());
+        snapshots = new RetainedSnapshots(environment::getMonotonicNanos);
+        client = new SourceClient(environment, links);
+        nextAttemptNanos = environment.getMonotonicNanos();
+    }
+
+    /** Returns the store that the replica must use. A read can block on the other replicas while {@link #isCopyingHistory}. */
+    public StateStore getStore() {
+        return store;
+    }
+
+    public boolean isCopyingHistory() {
+        return !store.isComplete();
+    }
+
+    /** Call it before the links and the execution start. {@code keyHistory} is that of this organization. */
+    public void start(@Nullable ChainState loadedState, Supplier<List<Certificate>> keyHistory) {
+        if (loadedState != null) {
+            onCheckpointCertified(loadedState, null);
+            snapshots.retainSnapshot(loadedState.getHeight(), store);
+        }
+        var server = new SnapshotServer(environment, links, snapshots, keyHistory);
+        links.register(GroupChannel.STATE_TRANSFER, (senderId, bytes) -> {
+            StateTraffic traffic = GroupMessages.parse(StateTraffic.parser(), senderId, bytes);
+            if (traffic != null && traffic.hasRequest()) {
+                server.receiveRequest(senderId, traffic.getRequest());
+            } else if (traffic != null) {
+                SourceSet current = sources;
+                if (current != null) {
+                    current.recordResponse(senderId);
+                }
+                client.receiveResponse(senderId, traffic.getResponse());
+            }
+        });
+    }
+
+    /** Call it for each checkpoint block, before its rows are stored. */
+    public void onCheckpointCertified(ChainState state, @Nullable Certificate certificate) {
+        if (state.getRules().has(Feature.LIVE_STATE_DIGEST)) {
+            snapshots.addCheckpoint(state.getHeight(), certificate);
+        }
+    }
+
+    /** Call it before the next checkpoint is written. */
+    public void onCheckpointStored(long height) {
+        snapshots.retainSnapshot(height, store);
+        snapshots.closeExpiredSnapshots();
+    }
+
+    /**
+     * Returns whether the replica may execute the block at {@code nextHeight} now, and starts a transfer if that saves
+     * over half of the blocks up to {@code availableHeight}. Calls must be serial.
+     */
+    public boolean allowsExecution(long nextHeight, long availableHeight, StateInstaller installer) {
+        if (!pausesExecution
+                && !hasInstalled
+                && availableHeight - nextHeight > Math.max(minSkippedBlockCount, nextHeight)
+                && environment.getMonotonicNanos() - nextAttemptNanos >= 0
+                && installer.canSkipBlocks()) {
+            pausesExecution = true;
+            var offers = new OfferCollector(client, federation, organizationId);
+            executor.execute(() -> beginStep(() -> collectOffers(offers, nextHeight, installer)));
+            return false;
+        }
+        return !pausesExecution;
+    }
+
+    /** The replica calls this when it has loaded the installed checkpoint. */
+    public void resumeExecution() {
+        pausesExecution = false;
+    }
+
+    private void collectOffers(OfferCollector offers, long minHeight, StateInstaller installer) {
+        List<String> connectedIds = links.getConnectedReplicaIds();
+        offers.requestOffers(connectedIds);
+        if (offers.countAnswers() < links.getKeySet().getMembersCount() - 1
+                && !isStepOlderThan(
+                        OFFER_TIMEOUT.plus(links.getMaxRoundTrip(connectedIds).multipliedBy(2)))) {
+            repeatStep(() -> collectOffers(offers, minHeight, installer));
+            return;
+        }
+        OfferCollector.Selection selection = offers.selectCheckpoint(minHeight);
+        if (selection == null) {
+            endAttempt("no replica offers a certified checkpoint of rules version 4");
+            return;
+        }
+        client.dropCalls();
+        // After a failed copy, the next start must be able to choose another source.
+        List<String> sourceIds = new ArrayList<>(selection.sourceIds());
+        Collections.shuffle(sourceIds, environment.getRandom());
+        var selected = new SourceSet(
+                environment::getMonotonicNanos, client, selection.certified().height(), sourceIds);
+        sources = selected;
+        LOGGER.info("Downloading the live state: height={} replicas={}", selected.getHeight(), sourceIds);
+        var download = new LiveStateDownload(executor, selected, selection.certified());
+        downloadLiveState(download, new Attempt(selection, selected, installer));
+    }
+
+    private void downloadLiveState(LiveStateDownload download, Attempt attempt) {
+        List<EncodedRow> rows = download.pollRows();
+        if (rows != null) {
+            beginStep(() -> installLiveState(rows, attempt));
+        } else if (attempt.sources().isExhausted()) {
+            download.cancel();
+            endAttempt("no source of the live state is left");
+        } else {
+            repeatStep(() -> downloadLiveState(download, attempt));
+        }
+    }
+
+    private void installLiveState(List<EncodedRow> rows, Attempt attempt) {
+        if (attempt.sources().isExhausted() || isStepOlderThan(INSTALLATION_TIMEOUT)) {
+            endAttempt(
+                    "the replica could not skip to height=" + attempt.sources().getHeight() + " in time");
+            return;
+        }
+        StoredSum certified = attempt.selection().certified();
+        var remote = new RemoteSnapshot(environment, attempt.sources());
+        Runnable storeWriter = () -> {
+            hasInstalled = true;
+            snapshots.closeAllSnapshots();
+            store.installRows(rows, remote);
+            rows.clear();
+        };
+        attempt.installer()
+                .tryInstall(
+                        certified.height(),
+                        attempt.selection().keyHistory(),
+                        storeWriter,
+                        isInstalled -> executor.execute(() -> {
+                            if (isInstalled) {
+                                copyHistory(new HistoryCopy(executor, attempt.sources(), remote, store, certified));
+                            } else {
+                                repeatStep(() -> installLiveState(rows, attempt));
+                            }
+                        }));
+    }
+
+    private void copyHistory(HistoryCopy copy) {
+        if (!store.isComplete()) {
+            copy.continueCopy();
+            repeatStep(() -> copyHistory(copy));
+        }
+    }
+
+    private void endAttempt(String reason) {
+        LOGGER.info("Executing blocks instead of a state transfer: {}", reason);
+        client.dropCalls();
+        sources = null;
+        nextAttemptNanos = environment.getMonotonicNanos() + retryDelayNanos;
+        retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY.toNanos());
+        pausesExecution = false;
+    }
+
+    private void beginStep(Runnable step) {
+        stepStartNanos = environment.getMonotonicNanos();
+        step.run();
+    }
+
+    private boolean isStepOlderThan(Duration age) {
+        return environment.getMonotonicNanos() - stepStartNanos >= age.toNanos();
+    }
+
+    private void repeatStep(Runnable step) {
+        SourceSet current = sources;
+        if (current != null) {
+            current.repeatRequests();
+        } else {
+            client.repeatOverdueRequests();
+        }
+        executor.schedule(TICK_INTERVAL, step);
+    }
+
+    private record Attempt(OfferCollector.Selection selection, SourceSet sources, StateInstaller installer) {}
+}

@@ -1,0 +1,26 @@
+package dev.troth.node.transfer;
+
+import dev.troth.core.digest.StateParts;
+import dev.troth.core.store.KeyRange;
+import java.util.List;
+
+/** Which rows a replica downloads before it executes blocks, and which are <em>deferred</em> until afterwards. */
+final class TransferRanges {
+    /** This prefix and the next belong to {@link ReadThroughStore}, and are never transferred. */
+    static final byte FIRST_LOCAL_PREFIX = 0x7E;
+
+    private static final byte FIRST_PROJECTION_PREFIX = 0x50;
+
+    static final List<KeyRange> IMMEDIATE = KeyRange.listRanges(key -> StateParts.isLive(key)
+            || (key[0] >= FIRST_PROJECTION_PREFIX && key[0] < FIRST_LOCAL_PREFIX && !isDeferred(key)));
+
+    /** Packs are deferred too. */
+    static final List<KeyRange> DEFERRED = KeyRange.listRanges(TransferRanges::isDeferred);
+
+    private TransferRanges() {}
+
+    static boolean isDeferred(byte[] key) {
+        // The effect feed's chunks and index, and the round feed.
+        return StateParts.isHistoryRow(key) || key[0] == 0x62 || key[0] == 0x63 || key[0] == 0x65;
+    }
+}

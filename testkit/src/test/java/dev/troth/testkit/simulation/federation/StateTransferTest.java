@@ -1,0 +1,461 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.StateStore;
+import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.node.replication.LogOptions;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ParticipationRow;
+import dev.troth.proto.RaftEnvelope;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.Role;
+import dev.troth.proto.RoundRow;
+import dev.troth.proto.StateQuery;
+import dev.troth.proto.StateTraffic;
+import dev.troth.proto.Token;
+import dev.troth.proto.TokenRow;
+import dev.troth.proto.TransferPurpose;
+import dev.troth.proto.TransferTraffic;
+import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A replica without state votes after it has the live state, and ends with a verified copy of everything. */
+class StateTransferTest extends ArchiveDamageScenario {
+    private static final String EFFECT_ID = "org-2:old";
+
+    private SimulatedReplica receiver;
+    private List<SimulatedReplica> sources;
+    private boolean dropsPackRequests;
+    private boolean dropsRepairRequests;
+    private boolean dropsRaftMessages;
+    private long maxReportedArchivedHeight;
+    private long transferredBytes;
+    private SimulatedMachine lastScannedMachine;
+
+    @Override
+    List<LogOptions> selectLogOptions(List<LogOptions> candidates) {
+        return candidates.subList(0, 1);
+    }
+
+    @BeforeEach
+    void createHistory() {
+        openRound(ofSeconds(1));
+        simulation.runFor(ofMillis(500));
+        call(getReplica(0), submit("old"));
+        simulation.runFor(ofSeconds(2));
+        appendBlocks(30);
+        appendCheckpoint();
+        appendCheckpoint();
+        receiver = findFollower();
+        sources = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(receiver))
+                .toList();
+        simulation
+                .getNetwork()
+                .setFrameInterceptor(
+                        (sender, target, frame) -> isDropped(sender, target, frame) ? List.of() : List.of(frame));
+    }
+
+    @Test
+    void certifiesWithOneOtherReplicaAndKeepsNamesUniqueBeforeItHasTheHistory() {
+        installWithoutHistory();
+        Runnable restart = sources.getFirst().beginOutage(SimulatedMachine::crash);
+        simulation.runFor(ofSeconds(2));
+        call(home.findLeader(), openRound("second", 1, ofSeconds(5)));
+        simulation.runFor(ofSeconds(1));
+
+        assertRefused(receiver, submit("org-1:second", "old", "org-2:plant"), ErrorCode.ERROR_CODE_ID_CONFLICT);
+        call(receiver, submit("org-1:second", "new", "org-2:plant"));
+        simulation.runFor(ofSeconds(6));
+
+        assertThat(call(receiver, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
+                        .getEffectsList())
+                .extracting(Effect::getId)
+                .containsExactly(EFFECT_ID, "org-2:new");
+        restart.run();
+        assertCopyCompletes();
+    }
+
+    @Test
+    void groupReportsAMissingCopyUntilTheRowsAndTheBlocksHaveArrived() {
+        installWithoutHistory();
+        assertCopyIsMissing();
+        dropsRepairRequests = false;
+        simulation.runUntil(
+                "the blocks have arrived", () -> receiver.getStatus().getDamagedBlockCount() == 0, ofSeconds(20));
+        assertCopyIsMissing();
+
+        assertCopyCompletes();
+    }
+
+    @Test
+    void reportsNoSkippedBlockAsArchivedAcrossARestart() {
+        installWithoutHistory();
+        dropsPackRequests = false;
+        appendCheckpoint();
+        receiver.beginOutage(SimulatedMachine::crash).run();
+        appendCheckpoint();
+
+        assertThat(receiver.getStatus().getCertifiedHeight()).isEqualTo(participant.getCertifiedHeight());
+        assertThat(maxReportedArchivedHeight).isZero();
+        assertCopyIsMissing();
+        assertCopyCompletes();
+        assertThat(maxReportedArchivedHeight).isPositive();
+    }
+
+    @Test
+    void logDiscardsWhatTheOtherReplicasHaveArchived() {
+        installWithoutHistory();
+        appendBlocks(100);
+        int segmentCount = getStorage().openDisk("raft").listFiles().size();
+
+        appendBlocks(300);
+
+        assertThat(getStorage().openDisk("raft").listFiles()).hasSizeLessThanOrEqualTo(segmentCount + 1);
+    }
+
+    @Test
+    void storesNoSkippedBlockWithoutValidSignatures() {
+        installWithoutHistory();
+        simulation.getNetwork().setFrameInterceptor((sender, target, frame) -> {
+            if (!target.equals(receiver.getMachine())
+                    || !sender.getOrganizationId().equals(participant.getId())
+                    || frame.byteAt(0) != GroupChannel.BLOCK_TRANSFER.getCode()) {
+                return List.of(frame);
+            }
+            TransferTraffic.Builder traffic =
+                    Protobufs.parseTrusted(TransferTraffic.parser(), frame.substring(1), "frame").toBuilder();
+            traffic.getResponseBuilder()
+                    .getBlocksBuilderList()
+                    .forEach(block -> block.getCertificateBuilder().clearSignatures());
+            return List.of(frame.substring(0, 1).concat(traffic.build().toByteString()));
+        });
+        simulation.runFor(ofSeconds(10));
+
+        assertThatThrownBy(() -> receiver.getHistory().readBlock(1)).isInstanceOf(ApiException.class);
+        simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
+        assertCopyCompletes();
+    }
+
+    /** Receipts, the outbox and the comparison with a peer's certificate read single blocks. */
+    @Test
+    void fetchesASkippedBlockFirstIfAReadNeedsIt() {
+        installWithoutHistory();
+        int missingCount = receiver.getStatus().getDamagedBlockCount();
+        assertThatThrownBy(() -> receiver.getHistory().readBlock(20)).isInstanceOf(ApiException.class);
+
+        dropsRepairRequests = false;
+        simulation.runUntil(
+                "a block arrives", () -> receiver.getStatus().getDamagedBlockCount() < missingCount, ofSeconds(10));
+
+        assertThat(receiver.getHistory().readBlock(20).hasCertificate()).isTrue();
+        assertThatThrownBy(() -> receiver.getHistory().readBlock(1)).isInstanceOf(ApiException.class);
+    }
+
+    @Test
+    void acceptsNoTokenThatTheDigestDoesNotCover() {
+        ByteString key = ByteString.fromHex("60").concat(Hashes.sha256(ByteString.copyFromUtf8("invented")));
+        Token token =
+                Token.newBuilder().setName("invented").setRole(Role.ROLE_ADMIN).build();
+        sources.forEach(source -> writeRow(source, new EncodedRow(key.toByteArray(), token.toByteArray())));
+
+        installWithoutHistory();
+
+        assertRefused(receiver, service -> service.authenticate("invented"), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+    }
+
+    @Test
+    void copyDoesNotReplaceARowThatALaterBlockHasChanged() {
+        receiver.setInstallationListener(
+                () -> receiver.getMachine().stallThreads("state-transfer"::equals, ofSeconds(15)));
+        installWithoutHistory();
+        byte[] key = Table.RETIRED_PARTICIPATION.getKey(ROUND_ID);
+        byte[] installedValue = sources.getFirst().getStateReader().get(key);
+
+        acknowledgeEffect();
+        appendCheckpoint();
+        assertCopyCompletes();
+
+        assertThat(installedValue).isNotNull();
+        assertThat(receiver.getStateReader().get(key))
+                .isNotEqualTo(installedValue)
+                .isEqualTo(sources.getFirst().getStateReader().get(key));
+    }
+
+    @Test
+    void powerLossAtEachDiskOperationLosesNothing() {
+        for (int operationCount = 1; ; operationCount++) {
+            Runnable restart = receiver.beginOutage(SimulatedMachine::crash);
+            getStorage().erase();
+            getStorage().schedulePowerLoss(operationCount);
+            restart.run();
+            simulation.runUntil(
+                    "the power fails",
+                    () -> !receiver.getMachine().isRunning()
+                            || receiver.getStatus().getReady(),
+                    ofSeconds(30));
+            if (receiver.getMachine().isRunning()) {
+                assertThat(countInstallations()).isGreaterThan(operationCount);
+                return;
+            }
+            receiver.start();
+            assertCopyCompletes();
+        }
+    }
+
+    @Test
+    void continuesAtTheOtherSourceIfOneStops() {
+        installWithoutHistory();
+        simulation.runFor(ofSeconds(1));
+        sources.stream()
+                .filter(source -> source.getMachine().equals(lastScannedMachine))
+                .forEach(SimulatedReplica::decommission);
+        dropsPackRequests = false;
+        dropsRepairRequests = false;
+
+        waitUntilReady(participant);
+
+        assertThat(countInstallations()).isOne();
+        StateDigestCheck.checkStore(context, receiver);
+    }
+
+    @Test
+    void beginsAgainAfterEverySourceHasRestarted() {
+        installWithoutHistory();
+        appendCheckpoint();
+        for (SimulatedReplica source : sources) {
+            source.beginOutage(SimulatedMachine::crash).run();
+            simulation.runFor(ofSeconds(3));
+        }
+
+        assertCopyCompletes();
+        assertThat(context.getCounters()).containsKey("replica.halt_without_history_source");
+    }
+
+    @Test
+    void executesTheBlocksIfNoSourceHasTheCertifiedLiveState() {
+        sources.forEach(source -> writeRow(source, Table.TOKEN.encodeRow(TokenRow.getDefaultInstance(), "invented")));
+
+        restartWithEmptyDisk();
+
+        assertCopyCompletes();
+        assertThat(countInstallations()).isZero();
+    }
+
+    @Test
+    void haltsIfTheHistoryDoesNotHaveTheCertifiedDigest() {
+        sources.forEach(source ->
+                writeRow(source, Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented")));
+
+        restartWithEmptyDisk();
+
+        assertThatThrownBy(() -> waitUntilReady(participant))
+                .rootCause()
+                .hasMessageContaining("do not have the certified digest");
+    }
+
+    @Test
+    void signsNothingThatRestsOnARowOfOnlyOneSource() {
+        writeRow(
+                sources.getFirst(),
+                Table.RETIRED_PARTICIPATION.encodeRow(ParticipationRow.getDefaultInstance(), "org-1:second"));
+        installWithoutHistory();
+
+        assertThatThrownBy(() -> {
+                    call(home.findLeader(), openRound("second", 1, ofSeconds(5)));
+                    simulation.runFor(ofSeconds(5));
+                })
+                .rootCause()
+                .hasMessageContaining("have different values of a row");
+    }
+
+    @Test
+    void installsNoCheckpointAboveItsLog() {
+        long logHeight = participant.getCertifiedHeight();
+        Runnable restart = receiver.beginOutage(SimulatedMachine::crash);
+        getStorage().eraseStateStore();
+        appendCheckpoint();
+        appendCheckpoint();
+        dropsRaftMessages = true;
+        restart.run();
+        simulation.runFor(ofSeconds(15));
+
+        assertThat(countInstallations()).isZero();
+        assertThat(receiver.getStatus().getCertifiedHeight()).isEqualTo(logHeight);
+        assertCopyCompletes();
+    }
+
+    @Test
+    void installsTheStateAfterAKeyRotation() {
+        rotateKeys();
+        appendCheckpoint();
+        appendCheckpoint();
+
+        installWithoutHistory();
+
+        assertThat(receiver.getHistory().getKeyHistory(participant.getId())).hasSize(1);
+        assertCopyCompletes();
+        long sentCount = receiver.getStatus().getPeers(0).getSentCount();
+        simulation.runUntil(
+                "the home has every message",
+                () -> home.findLeader().getStatus().getPeers(0).getReceivedCount() >= sentCount,
+                ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"256000, 1", "256000, 300", "2000000, 300"})
+    void sendsTheStateAboutOnceOverANarrowOrDistantLink(long bitsPerSecond, long roundTripMillis) {
+
+        for (int index = 0; index < 4; index++) {
+            call(sources.getFirst(), putResource("large-" + index, createLargeTerms().toBuilder()));
+        }
+        // The Raft log must drop the large blocks.
+        appendBlocks(40);
+        appendCheckpoint();
+        appendCheckpoint();
+        long stateBytes =
+                sources.getFirst().getStateReader().scan(new byte[] {1}, new byte[] {0x7E}, Integer.MAX_VALUE).stream()
+                        .mapToLong(row -> row.key().length + row.value().length)
+                        .sum();
+        Runnable restart = receiver.beginOutage(SimulatedMachine::crash);
+        getStorage().erase();
+        simulation.getNetwork().limitBandwidth(List.of(receiver.getMachine()), bitsPerSecond);
+        simulation.getNetwork().setExtraDelay(receiver.getMachine(), ofMillis(roundTripMillis));
+        restart.run();
+
+        simulation.runUntil(
+                "the state is installed",
+                () -> countInstallations() == 1,
+                ofMillis(3 * stateBytes * Byte.SIZE * 1_000 / bitsPerSecond + 50 * roundTripMillis));
+
+        assertThat(transferredBytes).isBetween(stateBytes * 9 / 10, stateBytes * 5 / 4);
+        long archiveBytes = LongStream.rangeClosed(
+                        1, sources.getFirst().getStatus().getCertifiedHeight())
+                .map(height -> sources.getFirst().getHistory().readBlock(height).getSerializedSize())
+                .sum();
+        simulation.runUntil(
+                "the replica has every block",
+                () -> receiver.getStatus().getDamagedBlockCount() == 0,
+                ofMillis(3 * archiveBytes * Byte.SIZE * 1_000 / bitsPerSecond + 30 * roundTripMillis));
+        assertCopyCompletes();
+    }
+
+    private void installWithoutHistory() {
+        dropsPackRequests = true;
+        dropsRepairRequests = true;
+        restartWithEmptyDisk();
+        simulation.runUntil(
+                "the replica serves",
+                () -> receiver.getStatus().getWaitReason().contains("votes and serves"),
+                ofSeconds(3));
+    }
+
+    private void restartWithEmptyDisk() {
+        Runnable restart = receiver.beginOutage(SimulatedMachine::crash);
+        getStorage().erase();
+        maxReportedArchivedHeight = 0;
+        restart.run();
+    }
+
+    private void acknowledgeEffect() {
+        var request = RespondToEffectRequest.newBuilder()
+                .setEffectId(EFFECT_ID)
+                .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                .build();
+        call(sources.getFirst(), service -> service.respondToEffect(ADMIN, request));
+    }
+
+    /** Bypasses the digest, as damage with valid checksums would. */
+    private void writeRow(SimulatedReplica replica, EncodedRow row) {
+        ((StateStore) replica.getStateReader()).write(List.of(row));
+        appendCheckpoint();
+        appendCheckpoint();
+    }
+
+    private void assertCopyIsMissing() {
+        simulation.runFor(ofSeconds(1));
+        assertThat(receiver.getStatus().getReady()).isFalse();
+        assertThat(participant.getReplicas())
+                .allMatch(replica -> replica.getStatus().getCompleteCopyCount() == 2);
+    }
+
+    private void assertCopyCompletes() {
+        dropsPackRequests = false;
+        dropsRepairRequests = false;
+        dropsRaftMessages = false;
+        waitUntilReady(participant);
+        List<ByteString> headers = monitor.getHeaders(participant.getId());
+        for (int height = 1; height <= receiver.getStatus().getCertifiedHeight(); height++) {
+            assertThat(receiver.getHistory()
+                            .readBlock(height)
+                            .getCertificate()
+                            .getHeader()
+                            .equals(headers.get(height - 1)))
+                    .isTrue();
+        }
+        StateDigestCheck.checkStore(context, receiver);
+        simulation.runUntil(
+                "every copy is complete",
+                () -> sources.getFirst().getStatus().getCompleteCopyCount() == 3,
+                ofSeconds(1));
+    }
+
+    private long countInstallations() {
+        return context.getCounters().getOrDefault("replica.install_state", 0L);
+    }
+
+    private SimulatedStorage getStorage() {
+        return receiver.getMachine().getStorage();
+    }
+
+    private boolean isDropped(SimulatedMachine sender, SimulatedMachine target, ByteString frame) {
+        if (frame.isEmpty() || !sender.getOrganizationId().equals(target.getOrganizationId())) {
+            return false;
+        }
+        int code = frame.byteAt(0);
+        if (!sender.equals(receiver.getMachine())) {
+            transferredBytes += code == GroupChannel.STATE_TRANSFER.getCode() ? frame.size() : 0;
+            return dropsRaftMessages && code == GroupChannel.RAFT.getCode() && target.equals(receiver.getMachine());
+        }
+        if (code == GroupChannel.RAFT.getCode()) {
+            maxReportedArchivedHeight = Math.max(
+                    maxReportedArchivedHeight,
+                    Protobufs.parseTrusted(RaftEnvelope.parser(), frame.substring(1), "frame")
+                            .getArchivedHeight());
+        } else if (code == GroupChannel.STATE_TRANSFER.getCode()) {
+            StateQuery query = Protobufs.parseTrusted(StateTraffic.parser(), frame.substring(1), "frame")
+                    .getRequest()
+                    .getQuery();
+            if (query.hasScan()) {
+                lastScannedMachine = target;
+            }
+            return dropsPackRequests && query.hasFirstPackNumber();
+        }
+        return dropsRepairRequests
+                && code == GroupChannel.BLOCK_TRANSFER.getCode()
+                && Protobufs.parseTrusted(TransferTraffic.parser(), frame.substring(1), "frame")
+                                .getRequest()
+                                .getPurpose()
+                        == TransferPurpose.TRANSFER_PURPOSE_REPAIR;
+    }
+}
