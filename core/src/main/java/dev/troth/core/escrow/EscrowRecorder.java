@@ -181,6 +181,10 @@ final class EscrowRecorder {
         messages.sendGrantReports();
     }
 
+    AppliedMessages getApplied() {
+        return messages.getApplied();
+    }
+
     long getNextLockPassMillis() {
         return locks.getNextDueMillis();
     }
@@ -190,6 +194,7 @@ final class EscrowRecorder {
         declinedRounds.clear();
         locks.endBlock();
         conversions.endBlock();
+        messages.getApplied().endBlock();
         EscrowOutput ended = output;
         output = new EscrowOutput();
         return ended;

@@ -103,6 +103,7 @@ public final class StateMachine {
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
         dispatcher.fireTimers();
+        actors.escrow.sendPostponedAnswers(input.block.getCheckpoint());
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();

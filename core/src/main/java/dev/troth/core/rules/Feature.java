@@ -155,6 +155,8 @@ public enum Feature {
     CERTIFIED_ISSUANCE(4),
     /** The state digest has one sum for the live state and one for the history, so each can be verified alone. */
     LIVE_STATE_DIGEST(4),
+    /** In a burst of outcomes, Applied can follow in a later block. */
+    POSTPONED_APPLIED(4),
 
     /** A revoked token admits no organization, although the API accepted the command before the revocation. */
     AUTHENTICATED_ADMISSIONS(3),

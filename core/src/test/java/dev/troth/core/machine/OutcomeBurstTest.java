@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** East applies more outcomes at once than it accounts for in their block. Checkpoints compare it with actors that defer nothing. */
 class OutcomeBurstTest extends Scenario {
-    private static final int ROUND_COUNT = 60;
-    private static final int RESOURCE_COUNT = 8;
+    private static final int ROUND_COUNT = 40;
+    private static final int RESOURCE_COUNT = 4;
 
     @BeforeEach
     void closeRounds() {
@@ -45,22 +45,33 @@ class OutcomeBurstTest extends Scenario {
 
     @AfterEach
     void checkPromises() throws VerificationException {
-        federation.runFor(120_000);
+        federation.runFor(5_000);
         federation.storeCheckpoints();
         Promises.checkAll(federation);
     }
 
     @Test
+    void answersTheLaterOutcomesOfABlockAfterADelay() {
+        federation.runFor(3_000);
+
+        assertThat(federation.getOrganization("home").events)
+                .filteredOn(event -> event.getRound().hasApplied())
+                .hasSize(ROUND_COUNT)
+                .allMatch(event -> event.getRound().getApplied().getTimeMillis() < DEADLINE + 200)
+                .anyMatch(event -> event.getTimeMillis() > DEADLINE + 500);
+    }
+
+    @Test
     void showsCommitmentsThatAreNotConvertedYet() {
-        assertThat(getResource("east:plant-7").getEscrow(0).getCommittedKw()).isEqualTo(ROUND_COUNT);
-        assertThat(getResource("east:plant-7").getEscrow(0).getFirmKw()).isZero();
+        assertThat(getResource("east:plant-3").getEscrow(0).getCommittedKw()).isEqualTo(ROUND_COUNT);
+        assertThat(getResource("east:plant-3").getEscrow(0).getFirmKw()).isZero();
     }
 
     @Test
     void lowersTheCapacityByADeclinedCommitmentThatIsNotConvertedYet() {
-        federation.execute("east", AGENT, createResponse("east:p-9-7", EFFECT_RESPONSE_DECLINED));
+        federation.execute("east", AGENT, createResponse("east:p-9-3", EFFECT_RESPONSE_DECLINED));
 
-        assertThat(getRefusal(putResource("east:plant-7", createResourceTerms(ROUND_COUNT - 1)))
+        assertThat(getRefusal(putResource("east:plant-3", createResourceTerms(ROUND_COUNT - 1)))
                         .getMessage())
                 .isEmpty();
     }

@@ -1,0 +1,124 @@
+package dev.troth.core.escrow;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.actor.Streams;
+import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.rules.Feature;
+import dev.troth.ledger.hash.RoundHashes;
+import dev.troth.proto.Applied;
+import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.StreamMessage;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Answers each outcome with Applied. In a burst it postpones those for which nothing waits, because the homes are still
+ * deciding other rounds. A checkpoint's block sends them all, so they need no stored state.
+ */
+final class AppliedMessages {
+    /** A block answers this many outcomes at once. */
+    private static final int MAX_IMMEDIATE_COUNT = 32;
+
+    private static final long DELAY_MILLIS = 500;
+
+    /** The postponed work that one block does, in pledges. */
+    private static final long WORK_PER_BLOCK = 10_000;
+
+    private static final long WORK_PER_ROUND = 10;
+
+    private record Answer(Participation round, ParticipationEvent event, long timeMillis) {}
+
+    private final Streams streams;
+    private final SequencedMap<Participation, Answer> postponed = new LinkedHashMap<>();
+
+    // Of the executing block.
+    private int outcomeCount;
+    private boolean hasSentDue;
+
+    AppliedMessages(Streams streams) {
+        this.streams = streams;
+    }
+
+    /** Takes the round's {@code outcome_applied} event. */
+    void answerOutcome(Participation round, ParticipationEvent event, long timeMillis) {
+        if (round.getPledges().getAcceptedCount() == 0) {
+            return;
+        }
+        Answer answer = new Answer(round, event, timeMillis);
+        if (++outcomeCount > MAX_IMMEDIATE_COUNT && !hasSentDue && canPostpone(answer)) {
+            postponed.put(round, answer);
+        } else {
+            sendAnswer(answer);
+        }
+    }
+
+    /** Call it before any other message of {@code round} is sent. */
+    void sendPostponed(Participation round) {
+        Answer answer = postponed.isEmpty() ? null : postponed.remove(round);
+        if (answer != null) {
+            sendAnswer(answer);
+        }
+    }
+
+    /** The rest of the block postpones nothing. */
+    void sendDue(long nowMillis, boolean isCheckpoint) {
+        long work = 0;
+        while (!postponed.isEmpty() && (isCheckpoint || (getNextDueMillis() <= nowMillis && work < WORK_PER_BLOCK))) {
+            Answer answer = postponed.pollFirstEntry().getValue();
+            work += WORK_PER_ROUND + answer.round().getPledges().getOfferedCount();
+            sendAnswer(answer);
+        }
+        hasSentDue = true;
+    }
+
+    void endBlock() {
+        outcomeCount = 0;
+        hasSentDue = false;
+    }
+
+    long getNextDueMillis() {
+        return postponed.isEmpty()
+                ? TimerQueue.NEVER
+                : postponed.firstEntry().getValue().timeMillis() + DELAY_MILLIS;
+    }
+
+    /** No later event changes what a retired round's Applied says. */
+    private static boolean canPostpone(Answer answer) {
+        Participation round = answer.round();
+        return round.getRules().has(Feature.POSTPONED_APPLIED)
+                && round.isRetired()
+                && !answer.event().getHasDeferredEffects()
+                && round.getTerms().getStandbyKw() == 0
+                && answer.timeMillis() + DELAY_MILLIS < round.getWindow().getStartMillis();
+    }
+
+    private void sendAnswer(Answer answer) {
+        Participation round = answer.round();
+        ParticipationEvent event = answer.event();
+        Applied.Builder applied = Applied.newBuilder().setTimeMillis(answer.timeMillis());
+        for (OwnPledge pledge : round.getPledges().listPledges()) {
+            if (pledge.isCommitted()) {
+                applied.addCommitted(pledge.getNumber()).addCommittedKw(pledge.getCommittedKw());
+                if (!pledge.isEffectIssued() && round.getRules().has(Feature.CERTIFIED_ISSUANCE)) {
+                    applied.addUnissued(pledge.getNumber());
+                }
+            } else if (pledge.isStandby()) {
+                applied.addStandby(pledge.getNumber());
+            } else if (pledge.wasAccepted()) {
+                applied.addReleased(pledge.getNumber());
+            }
+        }
+        if (round.getRules().has(Feature.CERTIFIED_TERMS)) {
+            applied.setOutcomeHash(RoundHashes.hashOutcome(
+                    ByteString.copyFrom(round.getTermsHash()), event.getOutcomeApplied(), event.getLogHash()));
+        }
+        streams.send(
+                round.getHomeId(),
+                round.getId(),
+                StreamMessage.newBuilder()
+                        .setRoundName(round.getName())
+                        .setApplied(applied)
+                        .build(),
+                /* urgent= */ event.getHasDeferredEffects());
+    }
+}
