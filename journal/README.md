@@ -18,7 +18,7 @@
 [cap-beside-a-slow-participant](cap-beside-a-slow-participant.md), [cap-expires-round](cap-expires-round.md),
 [cap-rule-misses-subset](cap-rule-misses-subset.md), [cap-selection](cap-selection.md), [cap-skips-own-pledge](cap-skips-own-pledge.md),
 [condition-on-withdrawn-replacement](condition-on-withdrawn-replacement.md), [condition-solver](condition-solver.md),
-[home-outage-inverts-merit-order](home-outage-inverts-merit-order.md)
+[hard-limits](hard-limits.md), [home-outage-inverts-merit-order](home-outage-inverts-merit-order.md)
 
 ## Resources and escrow
 
@@ -34,7 +34,8 @@
 [deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
 [effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
 [effects-overstated-remaining-power](effects-overstated-remaining-power.md), [last-message-can-be-lost](last-message-can-be-lost.md),
-[silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md)
+[silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
+[stand-down](stand-down.md), [standby](standby.md)
 
 ## Replication
 

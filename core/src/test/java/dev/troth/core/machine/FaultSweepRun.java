@@ -16,6 +16,7 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Effect;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
@@ -64,6 +65,10 @@ final class FaultSweepRun {
     private final Map<String, Long> resumeMillisById = new HashMap<>();
 
     FaultSweepRun(Rules rules, List<PledgeTerms.Builder> pledges, long capKw, Timing timing) {
+        this(rules, pledges, RoundTerms.newBuilder().setCapKw(capKw).build(), timing);
+    }
+
+    FaultSweepRun(Rules rules, List<PledgeTerms.Builder> pledges, RoundTerms options, Timing timing) {
         federation = new TestFederation(0, rules, "home", "east", "west", "north");
         federation.disableJitter();
         federation.delayLinks("west", timing.westDelayMillis());
@@ -71,7 +76,8 @@ final class FaultSweepRun {
         Window.Builder window = Window.newBuilder()
                 .setStartMillis(DEADLINE + timing.windowStartMillis())
                 .setEndMillis(windowEndMillis);
-        federation.openRound(ROUND, createRoundTerms(TARGET_KW).setCapKw(capKw).setWindow(window));
+        federation.openRound(
+                ROUND, createRoundTerms(TARGET_KW).mergeFrom(options).setWindow(window));
         federation.runFor(3_000);
         for (PledgeTerms.Builder terms : pledges) {
             String ownerId = Identifiers.getOrganizationId(terms.getResource());

@@ -30,6 +30,7 @@ public final class Scenario {
     private static final int DEADLOCK_PROBE_SEED_INTERVAL = 8;
     private static final int DELIVERY_PROBE_SEED_INTERVAL = 11;
     private static final int PRUNING_PROBE_SEED_INTERVAL = 23;
+    private static final int CONTINGENCY_PROBE_SEED_INTERVAL = 7;
     private static final int RULES_SEED_INTERVAL = 6;
 
     private final RunContext context;
@@ -175,6 +176,11 @@ public final class Scenario {
         if (context.getSimulation().getSeed() % DELIVERY_PROBE_SEED_INTERVAL == 0) {
             List<SimulatedOrganization> organizations = federation.getOrganizations();
             new DeliveryProbe(context, organizations.get(0), organizations.get(1), LIVENESS_TIMEOUT).run();
+        }
+        if (upgrades == null && context.getSimulation().getSeed() % CONTINGENCY_PROBE_SEED_INTERVAL == 0) {
+            List<SimulatedOrganization> organizations = federation.getOrganizations();
+            new ContingencyProbe(context, organizations.get(0), organizations.get(1), LIVENESS_TIMEOUT).run();
+            context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
         }
         if (context.getSimulation().getSeed() % PRUNING_PROBE_SEED_INTERVAL == 0) {
             new PruningProbe(context, federation.getOrganizations().getFirst(), LIVENESS_TIMEOUT).run();

@@ -1,0 +1,47 @@
+# Standby replaces a plant that trips after the decision
+
+## The problem
+
+In a trial of a control room's evening, a 400 MW plant tripped after an 800 MW round was decided. A healthy 200 MW plant lost its condition,
+and a 450 MW peaker that had pledged was already released as surplus. A second round takes a deadline and new pledges, and cannot revive the lost condition.
+
+## Decisions
+
+**Standby is a hold, and the call is a second resolution.** Committing it at the decision would have needed no new state. But a commitment is never released, and is
+pruned into the energy history, so uncalled standby would have consumed a battery's budget. As with every hold, only the home's message frees it. In the model, an owner that
+releases on its own timer counts a kW twice (`OWNER_TIMER_RELEASES`).
+
+**The call precedes the notice.** A notice is final, because a plant may have acted on it. So the home solves the conditions with the called pledges before it reports any loss.
+Owners used to anticipate the notice after their own decline. With standby, that cancels an effect that the home still counts (`OWNER_INFERS_TOTAL`), so they
+now infer only a loss that no call can repair.
+
+**Silence calls standby and cancels nothing.** A silent plant may act, so it counts toward `max_kw` and not toward the target. The timeout follows the running clock: a home that
+returns from an outage would otherwise find everyone silent. It is logged as an event, so that a bundle explains the call.
+
+**Too little standby is still called.** Part of the relief is better than none on a grid. An operator who wants all or nothing sets `required_kw`.
+
+## The sweep
+
+`OptionSweepTest` injects one decline, partition or pause before each block of a round in which two plants meet the target and a third is surplus.
+The two are unconditional, need the total, or name each other. Each option ran the same 5,655 cases:
+
+| Option | Delivered | No plant acts | Half-executed after a decline | After an outage | Of these, without warning |
+| --- | --- | --- | --- | --- | --- |
+| Version 3 | 5,139 | 349 | 146 | 21 | 21 |
+| Version 4 | 5,139 | 349 | 146 | 21 | 0 |
+| `standby_kw` | 5,445 | 57 | 146 | 7 | 0 |
+| `required_kw` | 5,139 | 429 | 66 | 21 | 0 |
+| `required_kw`, `acknowledge_within` | 5,085 | 480 | 66 | 24 | 0 |
+| All three | 5,423 | 158 | 66 | 8 | 0 |
+
+With standby, no run is half-executed unless the plants name each other. Its 146 are other runs than version 3's: one decline takes out both plants, where version 3
+delivers nothing, and standby delivers half of the target. [stand-down](stand-down.md) explains the other rows.
+
+## What went wrong
+
+The examples passed, and `RandomContingencyTest` then found four bugs:
+
+- A shared pledge that became standby was charged other memory after a restart than before it.
+- A faulty home's timeout before the outcome caused a null dereference in the fold.
+- A call that did not restore the target repeated `TARGET_LOST`.
+- A called pledge did not get the warning that was already in force.
