@@ -156,6 +156,7 @@ class Pledge(PledgeTerms, total=False):
     effect_issued: bool
     other_product: bool
     called: bool
+    stand_down_at: str
     decline_cause: DeclineCause
     decline_reason: str
     late: bool

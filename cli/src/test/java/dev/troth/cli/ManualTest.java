@@ -18,7 +18,7 @@ class ManualTest {
     @EnabledIfSystemProperty(named = "troth.slow", matches = "true")
     void demoSucceeds() throws Exception {
         try (var runner = new ManualRunner(directory)) {
-            assertThat(runner.runScript("troth demo")).contains("committed exactly once");
+            assertThat(runner.runScript("troth demo")).contains("committed exactly once", "called from standby");
         }
     }
 

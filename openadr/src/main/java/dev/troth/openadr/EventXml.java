@@ -43,7 +43,7 @@ final class EventXml {
         if (ven.simpleLevel() > 0) {
             boolean hasPower = isActive
                     && event.effects().stream()
-                            .anyMatch(effect -> !now.isBefore(effect.start()) && now.isBefore(effect.end()));
+                            .anyMatch(effect -> !now.isBefore(effect.start()) && now.isBefore(effect.deliveryEnd()));
             signals.add(encodeSignal(event, "SIMPLE", "level", kw -> kw == 0 ? 0 : ven.simpleLevel())
                     .appendChildren(List.of(encodeValue("currentValue", hasPower ? ven.simpleLevel() : 0))));
         }

@@ -12,6 +12,7 @@ import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetRoundRequest;
@@ -24,6 +25,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
@@ -83,6 +85,7 @@ final class Demo implements AutoCloseable {
         runPeakRound();
         runAbortedRound();
         runCompetingRounds();
+        runTrip();
     }
 
     private void registerResources() {
@@ -148,6 +151,40 @@ final class Demo implements AutoCloseable {
         }
         require(committedKw == DemoPledges.SHARED_KW, "the rounds committed " + formatPower(committedKw));
         out.println("   The 40 MW were committed exactly once.");
+    }
+
+    private void runTrip() {
+        printHeading("4. A plant trips after the decision, and a standby pledge replaces it.");
+        List<PledgeTerms> terms = pledges.createStandbyPledges();
+        long targetKw = 2 * DemoPledges.SHARED_KW;
+        String roundId = openRound(
+                organizationIds.getFirst(),
+                "late-peak",
+                createTerms(targetKw).toBuilder()
+                        .setMaxKw(targetKw)
+                        .setStandbyKw(DemoPledges.SHARED_KW)
+                        .build());
+        submitPledges(roundId, terms);
+        List<Pledge> decided = printOutcomes(roundId).getPledgesList();
+        decided.forEach(this::printDisposition);
+        String trippedId = decided.stream()
+                .filter(pledge -> pledge.getCommittedKw() > 0)
+                .findFirst()
+                .orElseThrow()
+                .getId();
+        await(getClient(trippedId)
+                .respondToEffect(RespondToEffectRequest.newBuilder()
+                        .setEffectId(trippedId)
+                        .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                        .setReason("breaker tripped")
+                        .build()));
+        long issuedKw = targetKw + DemoPledges.SHARED_KW;
+        require(sumEffectsKw(roundId, issuedKw) == issuedKw, "the standby pledge got no effect");
+        Round round = await(getClient(roundId).awaitOutcome(roundId));
+        out.println("   After the trip:");
+        round.getPledgesList().forEach(this::printDisposition);
+        require(round.getRemainingKw() == targetKw, formatPower(round.getRemainingKw()) + " remain");
+        out.printf("   %s remain, and every condition still holds.%n", formatPower(targetKw));
     }
 
     private CompletableFuture<Resource> createResource(GridResource resource) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** {@code troth demo}. */
-@Command(name = "demo", description = "Start 3 organizations of 3 processes, clear three scenarios, and clean up.")
+@Command(name = "demo", description = "Start 3 organizations of 3 processes, clear four scenarios, and clean up.")
 public final class DemoCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();

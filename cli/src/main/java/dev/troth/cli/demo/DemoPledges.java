@@ -70,6 +70,23 @@ final class DemoPledges {
         return pledges;
     }
 
+    /** Returns one pledge of {@link #SHARED_KW} from each organization. Each consents to standby, and needs twice its amount. */
+    List<PledgeTerms> createStandbyPledges() {
+        Set<String> organizationIds = new HashSet<>();
+        List<PledgeTerms> pledges = new ArrayList<>();
+        for (GridResource resource : grid.getResources()) {
+            if (resource.capacityKw() >= SHARED_KW && organizationIds.add(resource.organizationId())) {
+                pledges.add(createPledge(resource)
+                        .setKw(SHARED_KW)
+                        .setPricePerMwh(1_000L * organizationIds.size())
+                        .setStandby(true)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(2 * SHARED_KW))
+                        .build());
+            }
+        }
+        return pledges;
+    }
+
     private static PledgeTerms createConditionalPledge(GridResource resource, GridResource neighbor) {
         return createPledge(resource)
                 .setCondition(Condition.newBuilder()

@@ -23,6 +23,7 @@ import dev.troth.openadr.VtnServer;
 import dev.troth.openadr.xml.Payloads;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -222,6 +223,26 @@ class OpenAdrTest {
 
         assertThat(ven.poll("kiln").listTexts("eventStatus")).containsExactly("cancelled");
         assertThat(getResponse("evening", "k1")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    @Test
+    void shortensAnEventAheadOfAStandDown() throws Exception {
+        putResource("dryer", "shed");
+        startServer("dryer", "");
+        issueEffect("dryer-1", "dryer", 0);
+        assertThat(ven.poll("dryer").listTexts("value")).hasSize(1);
+        var request = EndRoundRequest.newBuilder().setRoundId(toId("dryer-1")).setReason("the line is back");
+
+        await(admin.endRound(
+                request.setAtMillis(windowStart.plusSeconds(600).toEpochMilli()).build()));
+
+        Response shortened = ven.poll("dryer");
+        assertThat(shortened.listTexts("eventID")).containsExactly(toId("dryer-1"));
+        assertThat(shortened.listTexts("modificationNumber")).doesNotContain("0");
+        assertThat(shortened.listTexts("value")).hasSize(2).endsWith("0.0");
+        assertThat(shortened.listTexts("duration")).contains("PT600S");
+        await(admin.endRound(request.clearAtMillis().build()));
+        assertThat(ven.poll("dryer").listTexts("eventStatus")).containsExactly("cancelled");
     }
 
     /** One id exists only between the decline and the next effect, so the replay needs their order. */

@@ -14,10 +14,16 @@ import org.jspecify.annotations.Nullable;
 final class PledgeSnapshot extends PledgeState implements PledgeView {
     private final String roundId;
     private final String resourceId;
+    private final long standDownAtMillis;
 
     /** @param page never changes */
     PledgeSnapshot(String roundId, String resourceId, PledgePage page, int slot) {
+        this(roundId, resourceId, page, slot, 0);
+    }
+
+    PledgeSnapshot(String roundId, String resourceId, PledgePage page, int slot, long standDownAtMillis) {
         super(page, slot);
+        this.standDownAtMillis = standDownAtMillis;
         this.roundId = roundId;
         this.resourceId = resourceId;
     }
@@ -73,6 +79,7 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setConditionLost(hasLostCondition())
                 .setEffectIssued(isEffectIssued())
                 .setLate(isLate())
+                .setStandDownAtMillis(standDownAtMillis)
                 .setCalled(details.getDispositionDetail().getCalled())
                 .setDeclineCause(details.getDeclineCause())
                 .setDeclineReason(details.getDeclineReason())

@@ -4,9 +4,7 @@ import { isCommitted, isDeclined } from './pledge-state.js';
 import { formatPower } from './quantities.js';
 import { isAwaitingDecision, isDecided } from './round-state.js';
 import { announcesDeclines, declinesPendingPledges } from './rules.js';
-import { renderButton, renderNotice, renderPrompt } from './widgets.js';
-
-const MAX_REASON_LENGTH = 1024;
+import { renderButton, renderNotice, renderPrompt, renderReasonField } from './widgets.js';
 
 /** Declines one of the organization's own pledges with a reason, as when its plant has tripped. */
 export class DeclinePrompt {
@@ -34,7 +32,7 @@ export class DeclinePrompt {
       return pledge.effect_issued === true && caller.role !== 'OPERATOR';
     }
     if (isDecided(round)) {
-      return isCommitted(pledge);
+      return isCommitted(pledge) || pledge.disposition === 'STANDBY';
     }
     const isPastWithdrawal = isAwaitingDecision(this.#session, round) || pledge.withdrawal_refusal !== undefined;
     return announcesDeclines(round.rules_version) && isPastWithdrawal;
@@ -62,16 +60,7 @@ export class DeclinePrompt {
           : "Under this round's rules, other participants are not notified.",
         html.div(
           { class: 'toolbar' },
-          html.input({
-            name: 'reason',
-            required: true,
-            pattern: '.*\\S.*',
-            maxlength: MAX_REASON_LENGTH,
-            placeholder: 'Reason, for the log',
-            'aria-label': 'Reason',
-            autocomplete: 'off',
-            'data-focus': true,
-          }),
+          renderReasonField(),
           renderButton('Close', closePrompt, { disabled: this.#isSending }),
           html.button({ class: 'destructive', disabled: this.#isSending }, 'Decline the pledge'),
         ),

@@ -17,12 +17,12 @@ export class DeclineReasons {
     );
   }
 
-  /** Returns undefined until the reason has been read, and for a pledge of another organization. */
+  /** Returns the view's shortened reason until the whole has been read, and for a pledge of another organization. */
   findReason(pledge) {
     if (pledge.effect_response === 'DECLINED' && this.#session.isOwn(pledge.id) && !this.#searches.has(pledge.id)) {
       this.#searches.set(pledge.id, { pledge, cursor: '' });
     }
-    return this.#searches.get(pledge.id)?.reason;
+    return this.#searches.get(pledge.id)?.reason ?? pledge.decline_reason;
   }
 
   async #continueSearch(search) {

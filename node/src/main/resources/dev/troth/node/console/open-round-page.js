@@ -1,7 +1,7 @@
 import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { formatInteger, formatPower } from './quantities.js';
-import { createDraft, editDraft, parseDraft } from './round-draft.js';
+import { createDraft, editDraft, listRoundOptions, parseDraft } from './round-draft.js';
 import { isDecided } from './round-state.js';
 import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, getDisplayTimeZone } from './time.js';
@@ -25,6 +25,16 @@ const FIELD_GROUPS = {
     { id: 'decideBy', title: 'Abort if undecided at', hint: 'From rules version 2, at most the end of delivery' },
     { id: 'audience', title: 'Organizations', hint: 'Ids separated by commas. Default: all' },
     { id: 'product', title: 'Product', hint: 'Default: shed' },
+  ],
+  'Hard limits': [
+    { id: 'maximum', title: 'Maximum (MW)', hint: 'No decision or call of standby exceeds it' },
+    { id: 'maxPrice', title: 'Highest price per MWh', hint: 'In minor currency units; a dearer pledge is refused' },
+    { id: 'zones', title: 'Zones', hint: 'Separated by commas. Default: all' },
+  ],
+  'If a plant fails': [
+    { id: 'standby', title: 'Standby (MW)', hint: 'Holds surplus pledges to replace it' },
+    { id: 'required', title: 'Stand down below (MW)', hint: 'Stops every plant, until 30 s before delivery' },
+    { id: 'acknowledgeWithin', title: 'Acknowledge within (s)', hint: 'An effect without an answer is then declined' },
   ],
 };
 
@@ -106,6 +116,7 @@ export class OpenRoundPage {
         ['Abort if undecided at', terms.decide_by && formatInBothZones(terms.decide_by)],
         ['Organizations', terms.audience?.join(', ') ?? 'All'],
         ['Product', terms.product ?? 'shed'],
+        ...listRoundOptions(terms, formatExactPower),
       ]),
       terms.window.start < terms.deadline &&
         renderNotice('warning', 'Delivery starts before the deadline.', 'Every effect will be late.'),

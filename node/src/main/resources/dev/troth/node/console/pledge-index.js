@@ -55,7 +55,8 @@ export class PledgeIndex {
     this.hasFalseCondition = pledges.some((pledge) => pledge.falseLeaves?.length > 0);
     /** The part of the round's loss that is in pledges outside this list. */
     this.unlistedLostKw =
-      round.committed_kw -
+      round.committed_kw +
+      (round.called_kw ?? 0) -
       (round.remaining_kw ?? round.committed_kw) -
       sumCommittedKw(pledges.filter((pledge) => isLost(pledge) && !pledge.other_product));
     this.pledgesByFilter = applyFilters(pledges);

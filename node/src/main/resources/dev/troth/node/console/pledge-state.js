@@ -11,12 +11,25 @@ const DESCRIPTION_BY_DISPOSITION = {
   CAPACITY_TAKEN: { tone: 'warning', label: 'Capacity taken', reason: 'The capacity went to another round' },
   UNCONFIRMED: { tone: 'warning', label: 'Unconfirmed', reason: 'Its organization did not confirm it in time' },
   SURPLUS: { tone: 'neutral', label: 'Surplus' },
+  STANDBY: { tone: 'active', label: 'Standby', reason: 'Held, and called if the round falls short' },
   ROUND_ABORTED: { tone: 'neutral', label: 'Round aborted', reason: 'Released with the round' },
   DECLINED: { tone: 'critical', label: 'Declined', reason: 'Declined before the decision, and left out' },
 };
 
 /** The first state that matches describes a committed pledge. Each is also a filter of the pledge table. */
 export const EFFECT_STATES = [
+  {
+    label: 'Stood down',
+    tone: 'warning',
+    matches: (pledge) => pledge.decline_cause === 'STAND_DOWN',
+    reason: 'Ended by the stand-down of the round',
+  },
+  {
+    label: 'Timed out',
+    tone: 'critical',
+    matches: (pledge) => pledge.decline_cause === 'UNACKNOWLEDGED',
+    reason: 'Declined, because it was not acknowledged in time',
+  },
   { label: 'Declined', tone: 'critical', matches: isDeclined, reason: 'Committed, but its owner reports no delivery' },
   { label: 'Expired', tone: 'critical', matches: isExpired, reason: 'Due after the window ended, and never issued' },
   {
@@ -149,6 +162,9 @@ function describeUncommittedDecline(pledge) {
   if (pledge.disposition === 'DECLINED') {
     return DESCRIPTION_BY_DISPOSITION.DECLINED;
   }
+  if (pledge.disposition === 'STANDBY') {
+    return { tone: 'critical', label: 'Declined', reason: 'Declined while on standby' };
+  }
   if (!pledge.disposition) {
     return { tone: 'critical', label: 'Declined' };
   }
@@ -157,6 +173,9 @@ function describeUncommittedDecline(pledge) {
 }
 
 function explainCommitment(pledge) {
+  if (pledge.called) {
+    return 'Called from standby';
+  }
   if (pledge.committed_kw < pledge.kw) {
     return `Reduced to ${formatPower(pledge.committed_kw)} under the cap`;
   }
@@ -203,7 +222,7 @@ export function describeResponse(pledge, isOwn) {
     return { tone: 'neutral', label: 'Not told to act' };
   }
   if (isDeclined(pledge)) {
-    return { tone: 'critical', label: 'Declined' };
+    return findEffectState(pledge);
   }
   // The home cannot tell whether another organization has issued such an effect.
   if (!isOwn && (pledge.condition_lost || pledge.isUnapplied)) {

@@ -1,6 +1,6 @@
 // The text that an operator types to open a round, and its conversion to an OpenRound request.
 
-import { parseMegawatts } from './quantities.js';
+import { formatInteger, parseMegawatts } from './quantities.js';
 import { formatClockTime, parseLocalTime, parseTimeZone, toLocalTime } from './time.js';
 
 const MINUTE_MILLIS = 60_000;
@@ -56,16 +56,24 @@ export function parseDraft(draft, nowMillis) {
 
   const name = parseRequired('name', parseName);
   const product = parseOptional('product', parseName);
-  const audience = parseOptional('audience', (text) =>
-    text
-      .split(/[\s,;]+/)
-      .filter(Boolean)
-      .map(parseName),
-  );
+  const audience = parseOptional('audience', parseNames);
   const targetKw = parseRequired('target', parseMegawatts);
   const capKw = parseOptional('cap', parseMegawatts);
   rejectIf(audience?.length === 0, 'audience', 'Name at least one organization, or leave the field empty.');
   rejectIf(capKw < targetKw, 'cap', 'The cap must be at least the target.');
+
+  const options = {
+    max_kw: parseOptional('maximum', parseMegawatts),
+    max_price_per_mwh: parseOptional('maxPrice', (text) => parseInteger(text, -1e12, 1e12)),
+    zones: parseOptional('zones', parseNames),
+    standby_kw: parseOptional('standby', parseMegawatts),
+    required_kw: parseOptional('required', parseMegawatts),
+    acknowledge_within: parseOptional('acknowledgeWithin', (text) => `PT${parseInteger(text, 1, 900)}S`),
+  };
+  rejectIf(options.max_kw < (capKw ?? targetKw), 'maximum', 'The maximum must be at least the target and the cap.');
+  rejectIf(options.zones?.length === 0, 'zones', 'Name at least one zone, or leave the field empty.');
+  rejectIf(options.standby_kw && !capKw && !options.max_kw, 'standby', 'Standby needs a cap or a maximum.');
+  rejectIf(options.required_kw > targetKw, 'required', 'This must be at most the target.');
 
   const timeZone = parseRequired('timeZone', parseTimeZone);
   if (!timeZone) {
@@ -89,8 +97,36 @@ export function parseDraft(draft, nowMillis) {
     decide_by: decideBy,
     product,
     audience,
+    ...options,
   };
   return { errors, name, timeZone, terms };
+}
+
+/** Returns `[label, value]` for each hard limit and each reaction to a loss. The value is absent if `terms` lack it. */
+export function listRoundOptions(terms, formatKw) {
+  return [
+    ['Maximum', terms.max_kw && formatKw(terms.max_kw)],
+    ['Highest price per MWh', terms.max_price_per_mwh !== undefined && formatInteger(terms.max_price_per_mwh)],
+    ['Zones', terms.zones?.join(', ')],
+    ['Standby', terms.standby_kw && formatKw(terms.standby_kw)],
+    ['Stands down below', terms.required_kw && formatKw(terms.required_kw)],
+    ['Acknowledge within', terms.acknowledge_within?.slice(2).replace('M', ' min ').replace('S', ' s').trim()],
+  ];
+}
+
+function parseInteger(text, minimum, maximum) {
+  const value = /^-?\d+$/.test(text) ? Number(text) : NaN;
+  if (!(value >= minimum && value <= maximum)) {
+    throw new RangeError(`"${text}" is not a whole number from ${minimum} to ${maximum}.`);
+  }
+  return value;
+}
+
+function parseNames(text) {
+  return text
+    .split(/[\s,;]+/)
+    .filter(Boolean)
+    .map(parseName);
 }
 
 function parseName(text) {

@@ -4,6 +4,7 @@ import { getOrganizationId } from './api.js';
 import { formatWithLink } from './links.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
 import { isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
+import { formatTime } from './time.js';
 import { renderWarningNotice } from './warnings.js';
 import { renderNotice } from './widgets.js';
 
@@ -11,6 +12,7 @@ import { renderNotice } from './widgets.js';
 export function renderRoundNotices(session, round, index) {
   const isFinalized = round.status === 'FINALIZED';
   return [
+    round.stand_down && renderStandDownNotice(session, round),
     renderWaitNotice(session, round),
     round.status !== 'ABORTED' &&
       !isCurrent(session, round) &&
@@ -26,10 +28,21 @@ export function renderRoundNotices(session, round, index) {
       !index.isComplete &&
       renderNotice(
         'critical',
-        `Lost in pledges that are not listed here: ${isCurrent(session, round) ? '' : 'at least '}${formatPower(index.unlistedLostKw)}.`,
+        `Lost in pledges that are not listed here: ${isCurrent(session, round) && !round.standby_kw ? '' : 'at least '}${formatPower(index.unlistedLostKw)}.`,
         'They have lost their condition, were declined or have expired.',
       ),
   ];
+}
+
+function renderStandDownNotice(session, round) {
+  const { at, ended_by: subject, reason } = round.stand_down;
+  const unconfirmed = round.stand_down_unconfirmed?.map((id) => formatWithLink(session, id));
+  return renderNotice(
+    unconfirmed ? 'critical' : 'warning',
+    `Stand-down at ${formatTime(at)}.`,
+    `${subject ? `Ordered by ${subject}` : 'Automatic'}: “${reason}”. `,
+    unconfirmed && `Not confirmed by ${formatIds(unconfirmed, 10)}, whose plants may not stop.`,
+  );
 }
 
 function renderWaitNotice(session, round) {

@@ -3,6 +3,7 @@ import { BundleDownload } from './bundle-download.js';
 import { CancelPrompt } from './cancel-prompt.js';
 import { DeclinePrompt } from './decline-prompt.js';
 import { DeclineReasons } from './decline-reasons.js';
+import { EndPrompt } from './end-prompt.js';
 import { renderGraphPanel } from './graph-panel.js';
 import { renderParticipantPanel } from './participant-panel.js';
 import { PledgeIndex } from './pledge-index.js';
@@ -25,6 +26,7 @@ export class RoundPage {
   #pledgePoller;
   #pledgePanel;
   #cancelPrompt;
+  #endPrompt;
   #bundleDownload;
   #pledgeLimit = PLEDGE_LIMIT_STEP;
 
@@ -44,6 +46,7 @@ export class RoundPage {
     const refreshRound = () => [this.#summaryPoller, this.#pledgePoller].forEach((poller) => poller.refresh());
     this.#pledgePanel = new PledgePanel(new DeclinePrompt(session, refreshRound), new DeclineReasons(session));
     this.#cancelPrompt = new CancelPrompt(session, refreshRound);
+    this.#endPrompt = new EndPrompt(session, refreshRound);
     this.#bundleDownload = new BundleDownload(session);
   }
 
@@ -53,7 +56,7 @@ export class RoundPage {
     return [
       renderPageHeader(
         [this.#roundId, round && renderRoundStatus(this.#session, round, index?.hasLostPledge)],
-        round && [this.#cancelPrompt.renderButton(round), this.#bundleDownload.renderButton(round)],
+        round && [this.#cancelPrompt, this.#endPrompt, this.#bundleDownload].map((control) => control.renderButton(round)),
       ),
       renderLoaded(this.#summaryPoller, () => [
         this.#cancelPrompt.render(round),
@@ -61,6 +64,7 @@ export class RoundPage {
         renderRoundNotices(this.#session, round, index),
         renderRoundSummary(this.#session, round, index),
         renderLoaded(this.#pledgePoller, () => this.#renderPledges(round, index)),
+        this.#endPrompt.render(round),
       ]),
     ];
   }
@@ -136,10 +140,12 @@ export class RoundPage {
   }
 }
 
-/** Returns whether the pledges were read before a decision or a loss that the totals show. Either may be unread. */
+/** Returns whether the pledges were read before a decision, a call or a loss that the totals show. Either may be unread. */
 function isOutdated(index, round) {
   if (!index || !round) {
     return false;
   }
-  return (isDecided(round) && !isDecided(index.round)) || round.remaining_kw < (index.round.remaining_kw ?? Infinity);
+  const hasLaterCall = round.called_kw > (index.round.called_kw ?? 0);
+  const hasLaterLoss = round.called_kw === index.round.called_kw && round.remaining_kw < (index.round.remaining_kw ?? Infinity);
+  return (isDecided(round) && !isDecided(index.round)) || hasLaterCall || hasLaterLoss;
 }

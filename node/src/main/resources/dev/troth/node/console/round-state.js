@@ -59,6 +59,12 @@ export function describeRound(session, round, hasLostPledge = false) {
     return { tone, label: `Aborted: ${LABEL_BY_ABORT_REASON[round.abort_reason]}` };
   }
   if (round.status === 'FINALIZED') {
+    if (round.stand_down) {
+      const isDue = session.getClockMillis(getOrganizationId(round.id)) >= Date.parse(round.stand_down.at);
+      if (isDue || !(round.remaining_kw < round.target_kw)) {
+        return { tone: 'warning', label: isDue ? 'Finalized, stood down' : 'Finalized, ends early' };
+      }
+    }
     if (round.remaining_kw < round.target_kw) {
       return { tone: 'critical', label: 'Finalized, now below target' };
     }

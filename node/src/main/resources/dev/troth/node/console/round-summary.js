@@ -3,6 +3,7 @@
 import { getOrganizationId } from './api.js';
 import { html, svg } from './dom.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
+import { listRoundOptions } from './round-draft.js';
 import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome, mayOmitLoss } from './round-state.js';
 import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, formatWindow, toLocalTime } from './time.js';
@@ -23,6 +24,7 @@ export function renderRoundSummary(session, round, index) {
       { class: 'tiles' },
       round.status === 'FINALIZED' && renderFinalizedTile(session, round, hasUnreportedLoss),
       renderAssuredTile(session, round, hasUnreportedLoss),
+      round.status === 'FINALIZED' && round.standby_kw && isHome(session, round) && renderStandbyTile(round),
       round.status === 'ABORTED' && renderAbortedTile(round),
       !isDecided(round) && renderHoldingTile(round, index),
       renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), pledgedNote),
@@ -40,6 +42,9 @@ export function renderRoundSummary(session, round, index) {
       ['Delivery', formatWindow(round.window)],
       ['Aborts if undecided at', !isDecided(round) && Number.isFinite(expiryMillis) && formatTime(expiryMillis)],
       ['Product', round.product],
+      ...listRoundOptions(round, formatPower),
+      ['Opened by', round.opened_by],
+      ['Cancelled by', round.cancelled_by],
       ['Organizations', round.audience ? formatIds(round.audience, 8) : 'All'],
       ['Rules version', round.rules_version],
     ]),
@@ -67,7 +72,15 @@ function renderHoldingTile(round, index) {
   return renderTile('holding', 'Conditions hold', formatPower(round.holding_kw), note);
 }
 
+function renderStandbyTile(round) {
+  return renderTile('standby', 'Standby', formatPower(round.available_standby_kw), `${formatPower(round.called_kw)} called`);
+}
+
 function renderAbortedTile(round) {
+  if (round.smallest_selection_kw) {
+    const cause = `The smallest selection that meets the target, ${formatPower(round.smallest_selection_kw)}, exceeds the maximum`;
+    return renderTile('committed', 'Committed', formatPower(round.committed_kw), span({ class: 'critical' }, cause));
+  }
   const heldKw = round.target_kw - round.shortfall_kw;
   const note = round.shortfall_kw
     ? span(
@@ -132,7 +145,7 @@ function renderMeter(round) {
     isDecided(round)
       ? [renderBar('shortfall', round.committed_kw), renderBar('committed', round.remaining_kw ?? round.committed_kw)]
       : renderBar('holding', round.holding_kw),
-    round.shortfall_kw && [
+    round.shortfall_kw && !round.smallest_selection_kw && [
       renderBar('shortfall', round.target_kw),
       renderBar('holding', round.target_kw - round.shortfall_kw),
     ],

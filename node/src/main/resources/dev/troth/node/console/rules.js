@@ -24,3 +24,8 @@ export function declinesPendingPledges(rulesVersion) {
 export function warnsOfSilence(rulesVersion) {
   return rulesVersion >= 4;
 }
+
+/** Returns whether an operator can end a finalized round. */
+export function hasStandDowns(rulesVersion) {
+  return rulesVersion >= 4;
+}

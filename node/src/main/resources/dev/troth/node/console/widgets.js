@@ -40,6 +40,20 @@ export function renderPrompt(label, onDismiss, content) {
   );
 }
 
+/** The focused field of a prompt whose request is logged with a reason. */
+export function renderReasonField() {
+  return html.input({
+    name: 'reason',
+    required: true,
+    pattern: '.*\\S.*',
+    maxlength: 1024,
+    placeholder: 'Reason, for the log',
+    'aria-label': 'Reason',
+    autocomplete: 'off',
+    'data-focus': true,
+  });
+}
+
 export function renderEmptyState(...content) {
   return p({ class: 'empty' }, content);
 }

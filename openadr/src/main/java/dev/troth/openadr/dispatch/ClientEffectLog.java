@@ -433,6 +433,7 @@ final class ClientEffectLog implements EffectLog {
                 checkProduct(id, pledge.getProduct());
             }
             responsesById.put(id, pledge.getEffectResponse());
+            effectsById.computeIfPresent(id, (_, effect) -> effect.withStandDown(pledge.getStandDownAtMillis()));
             if (declinesLostConditions
                     && pledge.getConditionLost()
                     && requireNonNull(effectsById.get(id)).end().isAfter(now)) {

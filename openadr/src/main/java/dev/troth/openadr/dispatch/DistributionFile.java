@@ -186,7 +186,9 @@ final class DistributionFile {
                     .setStartMillis(effect.start().toEpochMilli())
                     .setEndMillis(effect.end().toEpochMilli())
                     .setDecidedAtMillis(effect.decidedAt().toEpochMilli())
-                    .setOutcomeHeaderHash(effect.outcomeHeaderHash()));
+                    .setOutcomeHeaderHash(effect.outcomeHeaderHash())
+                    .setStandDownAtMillis(
+                            effect.endsEarly() ? effect.deliveryEnd().toEpochMilli() : 0));
         }
         return encoded;
     }
@@ -209,13 +211,14 @@ final class DistributionFile {
     private static Event decodeEvent(VenDistribution.Event event) {
         List<CertifiedEffect> effects = event.getEffectsList().stream()
                 .map(effect -> new CertifiedEffect(
-                        effect.getId(),
-                        effect.getRoundId(),
-                        effect.getKw(),
-                        Instant.ofEpochMilli(effect.getStartMillis()),
-                        Instant.ofEpochMilli(effect.getEndMillis()),
-                        Instant.ofEpochMilli(effect.getDecidedAtMillis()),
-                        effect.getOutcomeHeaderHash()))
+                                effect.getId(),
+                                effect.getRoundId(),
+                                effect.getKw(),
+                                Instant.ofEpochMilli(effect.getStartMillis()),
+                                Instant.ofEpochMilli(effect.getEndMillis()),
+                                Instant.ofEpochMilli(effect.getDecidedAtMillis()),
+                                effect.getOutcomeHeaderHash())
+                        .withStandDown(effect.getStandDownAtMillis()))
                 .toList();
         return new Event(event.getId(), event.getModificationNumber(), event.getCancelled(), effects);
     }

@@ -38,7 +38,8 @@ public record Event(String id, long modificationNumber, boolean cancelled, List<
         NavigableMap<Instant, Long> kwChanges = new TreeMap<>();
         for (CertifiedEffect effect : effects) {
             kwChanges.merge(effect.start(), effect.kw(), Long::sum);
-            kwChanges.merge(effect.end(), -effect.kw(), Long::sum);
+            kwChanges.merge(effect.deliveryEnd(), -effect.kw(), Long::sum);
+            kwChanges.putIfAbsent(effect.end(), 0L);
         }
         List<Interval> intervals = new ArrayList<>();
         Instant intervalStart = kwChanges.firstKey();

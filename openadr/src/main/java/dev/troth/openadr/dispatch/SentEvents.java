@@ -167,7 +167,7 @@ final class SentEvents {
             if (eventsById.putIfAbsent(event.id(), event) == null) {
                 derivedIds.add(event.id());
                 eventsReadAt = now;
-                if (hasAnsweredEffect(event)) {
+                if (hasAnsweredEffect(event) || event.effects().stream().anyMatch(CertifiedEffect::endsEarly)) {
                     numbers.markNumberStale(event.id());
                 }
             }
