@@ -124,8 +124,8 @@ class RandomFederationTest {
                 .containsAll(EnumSet.range(EscrowEvent.KindCase.RESOURCE_PUT, EscrowEvent.KindCase.EFFECT_RESPONDED))
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
-                .containsAll(
-                        EnumSet.complementOf(EnumSet.of(Disposition.UNRECOGNIZED, Disposition.DISPOSITION_DECLINED)));
+                .containsAll(EnumSet.complementOf(EnumSet.of(
+                        Disposition.UNRECOGNIZED, Disposition.DISPOSITION_DECLINED, Disposition.DISPOSITION_STANDBY)));
         assertThat(checksum.getValue())
                 .as("checksum of the events; other events for the same blocks need a new rules version")
                 .isEqualTo(releasedChecksum);

@@ -54,7 +54,7 @@ record ContingencyProbe(
                     owners.get(index), index, choices.drawElement(List.of(Escrow.ESCROW_FIRM, Escrow.ESCROW_SHARED)));
         }
         waitForRound(home, "holding 20 kW of standby", view -> view.getAvailableStandbyKw() == 20);
-        waitForRound(participant, "finalized", view -> view.getRemainingKw() == 10);
+        waitForRound(participant, "finalized", view -> view.getCommittedKw() == 10);
 
         var decline = RespondToEffectRequest.newBuilder()
                 .setEffectId(Identifiers.join(participant.getId(), NAME + 0))
