@@ -122,6 +122,7 @@ public final class StateMachine {
                 pledges.warnings(),
                 actors.participations.endBlock(),
                 getNextTimerMillis(),
+                actors.rounds.getCommonDeadlines().getNearestMillis(timeMillis),
                 actors.rounds.getScheduler().listNextTimersMillis(),
                 nextKeySet,
                 actors.getChargedBytes(),

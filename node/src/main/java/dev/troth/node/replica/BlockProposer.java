@@ -88,6 +88,7 @@ final class BlockProposer {
             long leaderTerm,
             long blockTimeMillis,
             long nextTimerMillis,
+            long commonDeadlineMillis,
             List<Long> roundTimersMillis,
             boolean hasTimerBacklog,
             long timeNanos) {
@@ -160,6 +161,7 @@ final class BlockProposer {
                 /* leaderTerm= */ 0,
                 /* blockTimeMillis= */ 0,
                 loadedState.getLoadedNextTimerMillis(),
+                /* commonDeadlineMillis= */ 0,
                 /* roundTimersMillis= */ List.of(),
                 /* hasTimerBacklog= */ false,
                 environment.getMonotonicNanos());
@@ -216,6 +218,7 @@ final class BlockProposer {
                 block.getBlock().getLeaderTerm(),
                 block.getHeader().getTimeMillis(),
                 nextTimerMillis,
+                block.getOutput().commonDeadlineMillis(),
                 block.getOutput().roundTimersMillis(),
                 hasTimerBacklog,
                 environment.getMonotonicNanos());
@@ -412,7 +415,9 @@ final class BlockProposer {
         if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
             block.setPledgeMemoryGib(config.pledgeMemoryGib());
         }
-        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())) {
+        long deadlineDistanceMillis = Math.abs(sealed.commonDeadlineMillis() - environment.getWallMillis());
+        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())
+                && !current.checkpointPacer.yieldsToDeadline(nowNanos, deadlineDistanceMillis)) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);
         }

@@ -13,6 +13,8 @@ final class CheckpointPacer {
     /** Bounds the changes in memory. Beyond it, {@link CheckpointWriter#isBehind} makes execution wait for the store. */
     private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(6).toNanos();
 
+    private static final Duration DEADLINE_MARGIN = Duration.ofMillis(500);
+
     /** 0 until the term's first block, which is always a checkpoint. */
     private long lastHeight;
 
@@ -22,6 +24,13 @@ final class CheckpointPacer {
     boolean isDue(long nowNanos, long storedHeight) {
         long intervalNanos = storedHeight >= lastHeight ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
         return lastHeight == 0 || nowNanos - lastNanos >= intervalNanos;
+    }
+
+    /** Returns whether a due checkpoint should leave the processors to a common deadline that is {@code distanceMillis} away. */
+    boolean yieldsToDeadline(long nowNanos, long distanceMillis) {
+        return lastHeight != 0
+                && distanceMillis < DEADLINE_MARGIN.toMillis()
+                && nowNanos - lastNanos < MIN_INTERVAL_NANOS + 2 * DEADLINE_MARGIN.toNanos();
     }
 
     /** Returns whether the next checkpoint waits for the store. */

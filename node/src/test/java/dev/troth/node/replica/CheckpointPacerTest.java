@@ -39,6 +39,18 @@ class CheckpointPacerTest {
         assertThat(isDue(6_000, /* storedHeight= */ 4)).isTrue();
     }
 
+    @Test
+    void yieldsToANearDeadlineForAtMostOneSecond() {
+        pacer.onProposed(0, 10);
+
+        assertThat(pacer.yieldsToDeadline(2_999_000_000L, /* distanceMillis= */ 499))
+                .isTrue();
+        assertThat(pacer.yieldsToDeadline(2_999_000_000L, /* distanceMillis= */ 500))
+                .isFalse();
+        assertThat(pacer.yieldsToDeadline(3_000_000_000L, /* distanceMillis= */ 0))
+                .isFalse();
+    }
+
     private boolean isDue(long elapsedMillis, long storedHeight) {
         return pacer.isDue(START_NANOS + Duration.ofMillis(elapsedMillis).toNanos(), storedHeight);
     }

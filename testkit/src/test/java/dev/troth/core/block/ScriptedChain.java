@@ -65,6 +65,7 @@ public final class ScriptedChain {
                 List.of(),
                 List.of(),
                 Long.MAX_VALUE,
+                /* commonDeadlineMillis= */ 0,
                 List.of(),
                 nextKeySet,
                 /* chargedBytes= */ 0,
