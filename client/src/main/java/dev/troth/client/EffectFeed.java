@@ -37,6 +37,7 @@ public final class EffectFeed {
     private final TrothClient client;
     private final String resourceId;
     private String cursor;
+    private boolean hasMore;
 
     EffectFeed(TrothClient client, String resourceId, String cursor) {
         this.client = client;
@@ -50,7 +51,7 @@ public final class EffectFeed {
      * If the request or the listener throws, the cursor is unchanged.
      */
     public void poll(Duration wait, Listener listener) {
-        ListEffectsResponse page = fetchPage(wait, listener instanceof WarningListener);
+        ListEffectsResponse page = fetchNextPage(wait, listener instanceof WarningListener);
         Set<String> declinedIds = page.getNoticesList().stream()
                 .filter(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED)
                 .map(EffectNotice::getEffectId)
@@ -65,12 +66,28 @@ public final class EffectFeed {
             page.getWarningsList().forEach(warningListener::onWarning);
         }
         cursor = page.getNextCursor();
+        hasMore = page.getHasMore();
     }
 
-    private ListEffectsResponse fetchPage(Duration wait, boolean includeWarnings) {
+    /**
+     * A linearizable read waits for every committed block, and a common deadline has many pages. The feed only grows, so
+     * a stale page continues it equally well, unless it is empty.
+     */
+    private ListEffectsResponse fetchNextPage(Duration wait, boolean includeWarnings) {
+        if (hasMore) {
+            ListEffectsResponse page = fetchPage(Duration.ZERO, includeWarnings, /* stale= */ true);
+            if (page.getEffectsCount() + page.getNoticesCount() + page.getWarningsCount() > 0) {
+                return page;
+            }
+        }
+        return fetchPage(wait, includeWarnings, /* stale= */ false);
+    }
+
+    private ListEffectsResponse fetchPage(Duration wait, boolean includeWarnings, boolean stale) {
         try {
             return TrothClient.await(client.listEffects(ListEffectsRequest.newBuilder()
                     .setAfter(cursor)
+                    .setStale(stale)
                     .setResource(resourceId)
                     .setWaitMillis(wait.toMillis())
                     .setIncludeWarnings(includeWarnings)
@@ -78,7 +95,7 @@ public final class EffectFeed {
         } catch (ApiException e) {
             // Release 0.3.0 refuses include_warnings. No warning exists while a member runs it.
             if (includeWarnings && e.getError().getCode() == ErrorCode.ERROR_CODE_INVALID_ARGUMENT) {
-                return fetchPage(wait, /* includeWarnings= */ false);
+                return fetchPage(wait, /* includeWarnings= */ false, stale);
             }
             throw e;
         }

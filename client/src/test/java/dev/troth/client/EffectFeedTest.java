@@ -10,10 +10,29 @@ import dev.troth.proto.NoticeReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class EffectFeedTest extends TwoReplicaFixture {
+    @Test
+    void continuesAFullPageWithAStaleReadUnlessThatIsEmpty() {
+        List<Boolean> staleFlags = new CopyOnWriteArrayList<>();
+        first.effectPageFilter = (request, page) -> {
+            staleFlags.add(request.getStale());
+            return request.getStale() && request.getAfter().equals("2")
+                    ? page.toBuilder().clear().setNextCursor("2").build()
+                    : page.toBuilder().setHasMore(true).build();
+        };
+        EffectFeed feed = client.openEffectFeed("", "");
+
+        for (String expected : List.of("1", "2", "3")) {
+            assertThat(pollEntries(feed)).containsExactly(expected);
+        }
+
+        assertThat(staleFlags).containsExactly(false, true, true, false);
+    }
+
     @Test
     void resumesAtItsCursorOnAnotherReplica() throws InterruptedException {
         EffectFeed feed = client.openEffectFeed("", "");

@@ -58,6 +58,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -79,6 +80,8 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile BooleanSupplier ready = () -> true;
     volatile boolean tokenRevoked;
     volatile boolean refusesWarnings;
+    volatile BiFunction<ListEffectsRequest, ListEffectsResponse, ListEffectsResponse> effectPageFilter =
+            (_, page) -> page;
     /** Answers a pledge, or throws {@link ApiException}, or a {@link StatusRuntimeException} as a proxy would. */
     volatile Function<SubmitPledgeRequest, Pledge> pledgeHandler = _ -> ACCEPTED;
 
@@ -214,17 +217,19 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
         String next = Integer.toString(request.getAfter().isEmpty() ? 1 : Integer.parseInt(request.getAfter()) + 1);
         answer(
                 response,
-                () -> ListEffectsResponse.newBuilder()
-                        .addEffects(Effect.newBuilder().setId(next))
-                        .addAllNotices(notices)
-                        .addAllWarnings(
-                                request.getIncludeWarnings()
-                                        ? List.of(EffectWarning.newBuilder()
-                                                .setEffectId(next)
-                                                .build())
-                                        : List.of())
-                        .setNextCursor(next)
-                        .build());
+                () -> effectPageFilter.apply(
+                        request,
+                        ListEffectsResponse.newBuilder()
+                                .addEffects(Effect.newBuilder().setId(next))
+                                .addAllNotices(notices)
+                                .addAllWarnings(
+                                        request.getIncludeWarnings()
+                                                ? List.of(EffectWarning.newBuilder()
+                                                        .setEffectId(next)
+                                                        .build())
+                                                : List.of())
+                                .setNextCursor(next)
+                                .build()));
     }
 
     /** Confirms the subscription, then sends batches of one outcome whose round id is this replica's URL. */

@@ -15,8 +15,9 @@ public sealed interface CommandResult {
     /** For opening and cancelling. The view lists no pledges. */
     record OfRound(RoundView round) implements CommandResult {}
 
-    /** {@code addedAgents} are those of the resource's {@code agents} that it did not list before the command. */
-    record OfResource(Resource resource, List<String> addedAgents) implements CommandResult {}
+    /** The two lists are the command's changes to the resource's {@code agents}. */
+    record OfResource(Resource resource, List<String> addedAgents, List<String> removedAgents)
+            implements CommandResult {}
 
     record OfToken(Token token) implements CommandResult {}
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the effect feed: cursors, each caller's scope, and long polling. */
 final class EffectReads {
@@ -47,6 +48,7 @@ final class EffectReads {
     private final ReplicaService replica;
     private final EffectFeed feed;
     private final AgentGrants grants;
+    private final ScopeCache scopes;
     private final AdmissionControl admission;
     private final Executor queryExecutor;
     private final WaitRegistry waiters;
@@ -73,6 +75,7 @@ final class EffectReads {
             ReplicaService replica,
             EffectFeed feed,
             AgentGrants grants,
+            ScopeCache scopes,
             AdmissionControl admission,
             Executor queryExecutor,
             WaitRegistry waiters) {
@@ -80,6 +83,7 @@ final class EffectReads {
         this.replica = replica;
         this.feed = feed;
         this.grants = grants;
+        this.scopes = scopes;
         this.admission = admission;
         this.queryExecutor = queryExecutor;
         this.waiters = waiters;
@@ -174,11 +178,33 @@ final class EffectReads {
     }
 
     private CompletableFuture<FeedView> readView(Poll poll, boolean stale) {
+        record Cached(@Nullable FeedView view, long height) {}
+        return replica.readCertified(stale, () -> {
+                    long height = replica.getHistory().getCertifiedHeight();
+                    ResourceScope scope = scopes.findScope(poll.caller(), poll.resourceId(), height);
+                    return new Cached(
+                            scope == null
+                                    ? null
+                                    : new FeedView(new Access(scope, getGrantHeight(poll)), feed.getCount(), height),
+                            height);
+                })
+                .thenCompose(cached -> {
+                    FeedView view = cached.view();
+                    return view == null
+                            ? queryView(poll, cached.height())
+                            : CompletableFuture.completedFuture(
+                                    poll.resourceId().isEmpty()
+                                            ? view
+                                            : narrowView(view, poll.resourceId(), /* hasResource= */ true));
+                });
+    }
+
+    private CompletableFuture<FeedView> queryView(Poll poll, long certifiedHeight) {
         record Lookup(FeedView view, boolean hasResource) {}
         Caller caller = poll.caller();
         String resourceId = poll.resourceId();
         return replica.read(
-                        stale,
+                        true,
                         queries -> new Lookup(
                                 new FeedView(
                                         new Access(ResourceScope.read(queries, caller), getGrantHeight(poll)),
@@ -187,6 +213,10 @@ final class EffectReads {
                                 !resourceId.isEmpty() && queries.hasResource(resourceId)))
                 .thenCompose(lookup -> {
                     FeedView view = lookup.view();
+                    scopes.addScope(caller, view.access().scope(), certifiedHeight);
+                    if (lookup.hasResource()) {
+                        scopes.addResource(resourceId);
+                    }
                     // The fold runs ahead of the projections, so the scope can have a grant that they had not seen.
                     if (getGrantHeight(poll) != view.access().grantHeight()) {
                         return readView(poll, true);

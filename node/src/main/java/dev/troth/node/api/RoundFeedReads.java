@@ -96,7 +96,7 @@ final class RoundFeedReads {
         });
         continueWith(
                 poll,
-                replica.read(request.getStale(), _ -> true),
+                replica.readCertified(request.getStale(), () -> true),
                 () -> readOrWait(poll, parseCursor(request), /* hasPermit= */ false));
         return poll.result();
     }

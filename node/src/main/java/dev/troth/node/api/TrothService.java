@@ -137,11 +137,13 @@ public final class TrothService {
         decoder = new PledgeDecoder(bulkExecutor);
         stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts);
         roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
+        var scopes = new ScopeCache(replica.getHistory().getCertifiedHeight());
         effectReads = new EffectReads(
                 environment,
                 replica,
                 feed,
                 grants,
+                scopes,
                 memory.getPollPool(),
                 queryExecutor,
                 new WaitRegistry(environment, executor));
@@ -168,6 +170,7 @@ public final class TrothService {
         replica.addListener(tokens);
         replica.addListener(feed);
         replica.addListener(grants);
+        replica.addListener(block -> scopes.applyPuts(block.height(), AgentGrants.listPuts(block)));
         replica.addListener(roundFeed);
         replica.addListener(block -> executor.execute(() -> onCertified(block)));
     }

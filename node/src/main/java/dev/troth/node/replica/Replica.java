@@ -90,6 +90,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -365,24 +366,32 @@ public final class Replica implements ReplicaService {
 
     @Override
     public <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query) {
-        if (!readiness.isCaughtUp()) {
-            return CompletableFuture.failedFuture(readiness.createRefusal());
-        }
-        return progress.getPipelineWatchdog().guardRequest(() -> runQuery(stale, query));
-    }
-
-    private <T> CompletableFuture<T> runQuery(boolean stale, Function<StateQueries, T> query) {
         record Observation<T>(T result, long height) {}
         // The fold runs ahead of certification, so the result is held until the state that it observed is certified.
-        return (stale ? CompletableFuture.completedFuture(0L) : progress.requestReadHeight())
-                .thenComposeAsync(waiters::waitForHeight, stages.publish())
+        return guardRead(() -> waitForReadHeight(stale)
                 .thenApplyAsync(
                         _ -> new Observation<>(query.apply(executor.getQueries()), pipeline.getExecutedHeight()),
                         queryScheduler)
                 .thenComposeAsync(
                         observation ->
                                 waiters.waitForHeight(observation.height()).thenApply(_ -> observation.result()),
-                        stages.publish());
+                        stages.publish()));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readCertified(boolean stale, Supplier<T> query) {
+        return guardRead(() -> waitForReadHeight(stale).thenApplyAsync(_ -> query.get(), stages.publish()));
+    }
+
+    private <T> CompletableFuture<T> guardRead(Supplier<CompletableFuture<T>> read) {
+        return readiness.isCaughtUp()
+                ? progress.getPipelineWatchdog().guardRequest(read)
+                : CompletableFuture.failedFuture(readiness.createRefusal());
+    }
+
+    private CompletableFuture<?> waitForReadHeight(boolean stale) {
+        return (stale ? CompletableFuture.completedFuture(0L) : progress.requestReadHeight())
+                .thenComposeAsync(waiters::waitForHeight, stages.publish());
     }
 
     @Override

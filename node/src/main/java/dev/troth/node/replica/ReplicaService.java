@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What a replica offers to the API. Any thread may call it. Every future completes, on the publish executor, which
@@ -48,6 +49,12 @@ public interface ReplicaService {
      * query observed. Unless {@code stale} is set, the read is linearizable.
      */
     <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query);
+
+    /**
+     * As {@link #read}, for a query of what the listeners hold. It runs between two certified blocks, and so waits for no
+     * block that was committed after the call.
+     */
+    <T> CompletableFuture<T> readCertified(boolean stale, Supplier<T> query);
 
     /**
      * Completes if a majority of the valid key set {@code next} confirms that it can sign. It can also fail with {@code

@@ -4,10 +4,12 @@ import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.PledgeView;
 import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.api.feed.FeedPage;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.node.history.BlockListener;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
+import dev.troth.proto.Event;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
@@ -15,11 +17,11 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.json.Json;
 import java.util.List;
 
-/** Does with one organization's blocks what the API does: fills the feeds, builds receipts, and converts JSON. */
+/** Does with one organization's blocks what the API does: fills and reads the feeds, builds receipts, and converts JSON. */
 final class SyntheticApi implements BlockListener {
     private final String organizationId;
-    private final List<Projection> feeds =
-            List.of(new EffectFeed(new MemoryStateStore()), new RoundFeed(new MemoryStateStore(), 0));
+    private final EffectFeed effects = new EffectFeed(new MemoryStateStore());
+    private final List<Projection> feeds = List.of(effects, new RoundFeed(new MemoryStateStore(), 0));
 
     private Round lastRound = Round.getDefaultInstance();
 
@@ -32,12 +34,17 @@ final class SyntheticApi implements BlockListener {
         if (!block.sealed().getHeader().getOrganizationId().equals(organizationId)) {
             return;
         }
+        long firstSequence = effects.getCount();
         for (Projection feed : feeds) {
             feed.onCertified(block);
             if (block.sealed().getCheckpoint() != null) {
                 feed.captureChanges().encodeRows(_ -> {});
             }
         }
+        var page = new FeedPage(Integer.MAX_VALUE, /* includesWarnings= */ true);
+        effects.read(firstSequence, Long.MAX_VALUE, null, page);
+        var _ = page.toResponse("cursor").toByteArray();
+        var _ = block.output().events().list(Event.KindCase.PARTICIPATION);
         for (List<CommandResult> results : block.output().results()) {
             for (CommandResult result : results) {
                 if (result instanceof CommandResult.OfRound opened) {

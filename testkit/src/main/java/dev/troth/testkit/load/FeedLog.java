@@ -38,7 +38,11 @@ final class FeedLog implements AutoCloseable {
         for (int index = 0; index < clients.getOrganizationCount(); index++) {
             var acknowledger = new EffectAcknowledger(clients.getClient(index, 1));
             acknowledgers.add(acknowledger);
-            pollFeed(clients.getClient(index, 0), "", acknowledgeEffects ? acknowledger::addEffect : _ -> {});
+            pollFeed(
+                    clients.getClient(index, 0),
+                    "",
+                    /* stale= */ false,
+                    acknowledgeEffects ? acknowledger::addEffect : _ -> {});
         }
     }
 
@@ -62,9 +66,10 @@ final class FeedLog implements AutoCloseable {
         closed = true;
     }
 
-    private void pollFeed(TrothClient client, String cursor, Consumer<String> onEffectId) {
+    private void pollFeed(TrothClient client, String cursor, boolean stale, Consumer<String> onEffectId) {
         ListEffectsRequest request = ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
+                .setStale(stale)
                 .setLimit(PAGE_SIZE)
                 .setWaitMillis(POLL_WAIT.toMillis())
                 .build();
@@ -81,7 +86,8 @@ final class FeedLog implements AutoCloseable {
                 deliveriesByRound.merge(effect.getRoundId(), new Delivery(effect.getKw(), systemNanos), Delivery::add);
                 onEffectId.accept(effect.getId());
             }
-            pollFeed(client, page.getNextCursor(), onEffectId);
+            // The SDK's EffectFeed also continues a full page with a stale read.
+            pollFeed(client, page.getNextCursor(), /* stale= */ page.getHasMore(), onEffectId);
         });
     }
 }
