@@ -18,10 +18,9 @@ import dev.troth.proto.Round;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +34,8 @@ final class ReceiptChecker {
     private final Federation federation;
     private final String organizationId;
     private final Set<String> homeIds;
-    /** The receipts of one streamed response share their BatchProof instances, so signatures are verified once. */
-    private final Map<BatchProof, VerifiedBatch> verifiedBatches = Collections.synchronizedMap(new IdentityHashMap<>());
+    /** The receipts of one block have equal proofs, also in separate responses, so signatures are verified once. */
+    private final Map<BatchProof, VerifiedBatch> verifiedBatches = new ConcurrentHashMap<>();
 
     /** @param organizationId the client's own organization */
     ReceiptChecker(Federation federation, String organizationId) {

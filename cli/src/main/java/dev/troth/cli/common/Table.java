@@ -33,7 +33,9 @@ public final class Table {
                 String cell = row.get(column);
                 line.append(cell).repeat(' ', widths[column] + COLUMN_GAP - cell.length());
             }
-            out.println(line.toString().stripTrailing());
+            // println would flush each row.
+            out.append(line.toString().stripTrailing()).append('\n');
         }
+        out.flush();
     }
 }

@@ -17,7 +17,14 @@ public final class Text {
 
     /** Replaces control characters, so that another organization's text cannot drive the terminal or forge a line. */
     public static String sanitize(String text) {
-        return CONTROL_CHARACTER.matcher(text).replaceAll("?");
+        // The pattern is slow, and almost all text is printable ASCII.
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character > '~') {
+                return CONTROL_CHARACTER.matcher(text).replaceAll("?");
+            }
+        }
+        return text;
     }
 
     public static String formatWindow(Window window) {

@@ -1,5 +1,6 @@
 package dev.troth.protocol.json;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -7,8 +8,6 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.ProtocolMessageEnum;
 import dev.troth.proto.JsonForm;
 import dev.troth.proto.OptionsProto;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,18 +20,22 @@ public final class JsonLayout {
     private static final String ZERO_VALUE_SUFFIX = "UNSPECIFIED";
 
     private final Map<String, JsonField> fieldsByName = new LinkedHashMap<>();
+    private final List<JsonField> fields;
 
     private JsonLayout(Descriptor type) {
         addFields(type, null);
+        fields = List.copyOf(fieldsByName.values());
     }
 
     public static JsonLayout of(Descriptor type) {
-        return LAYOUTS.computeIfAbsent(type, JsonLayout::new);
+        // computeIfAbsent locks a bin that has several keys.
+        JsonLayout layout = LAYOUTS.get(type);
+        return layout != null ? layout : LAYOUTS.computeIfAbsent(type, JsonLayout::new);
     }
 
     /** Returns the fields in declaration order. */
-    public Collection<JsonField> getFields() {
-        return Collections.unmodifiableCollection(fieldsByName.values());
+    public List<JsonField> getFields() {
+        return fields;
     }
 
     public @Nullable JsonField findField(String name) {
@@ -67,7 +70,8 @@ public final class JsonLayout {
             }
             boolean isMillis = form == JsonForm.JSON_FORM_TIME || form == JsonForm.JSON_FORM_DURATION;
             String name = isMillis ? descriptor.getName().replaceFirst("_millis$", "") : descriptor.getName();
-            if (fieldsByName.put(name, new JsonField(name, descriptor, form, inlinedBy)) != null) {
+            if (fieldsByName.put(name, new JsonField(new SerializedString(name), descriptor, form, inlinedBy))
+                    != null) {
                 throw new IllegalArgumentException(descriptor.getFullName() + " repeats the JSON name " + name);
             }
         }

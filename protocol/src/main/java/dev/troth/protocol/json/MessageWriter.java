@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MessageOrBuilder;
+import dev.troth.proto.BatchProof;
 import dev.troth.proto.JsonForm;
 import java.io.IOException;
 import java.util.List;
@@ -25,7 +26,7 @@ final class MessageWriter {
             boolean present =
                     descriptor.isRepeated() ? owner.getRepeatedFieldCount(descriptor) > 0 : owner.hasField(descriptor);
             if (present || field.form() == JsonForm.JSON_FORM_ALWAYS) {
-                generator.writeFieldName(field.name());
+                generator.writeFieldName(field.encodedName());
                 writeField(field, owner.getField(descriptor));
             }
         }
@@ -64,7 +65,17 @@ final class MessageWriter {
             case STRING -> generator.writeString((String) value);
             case BYTES -> generator.writeBinary(((ByteString) value).toByteArray());
             case ENUM -> writeEnum((EnumValueDescriptor) value);
-            case MESSAGE, GROUP -> writeObject((MessageOrBuilder) value);
+            case MESSAGE, GROUP -> writeChild((MessageOrBuilder) value);
+        }
+    }
+
+    private void writeChild(MessageOrBuilder message) throws IOException {
+        if (message instanceof BatchProof proof
+                && generator.getPrettyPrinter() == null
+                && proof.getSerializedSize() <= ProofJsonCache.MAX_PROOF_BYTES) {
+            generator.writeRawValue(ProofJsonCache.getJson(proof));
+        } else {
+            writeObject(message);
         }
     }
 

@@ -84,8 +84,12 @@ final class ScalarValues {
 
     /** Protobuf would silently store an unpaired surrogate as a question mark. */
     private static String checkUnicode(String path, String text) {
-        if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-            throw InputErrors.create(path + " contains an unpaired UTF-16 surrogate");
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw InputErrors.create(path + " contains an unpaired UTF-16 surrogate");
+            }
+            index += Character.charCount(codePoint);
         }
         return text;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
+import dev.troth.proto.BatchProof;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
@@ -12,6 +13,7 @@ import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.OpenRoundRequest;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -45,6 +47,21 @@ class JsonTest {
     void omitsParserFeaturesFromErrors(String json, String expectedSuffix) {
         assertThatThrownBy(() -> Json.parse(json.getBytes(UTF_8), SubmitPledgeRequest.newBuilder()))
                 .hasMessageEndingWith(expectedSuffix);
+    }
+
+    @Test
+    void printsASharedProofAsItPrintsTheProofAlone() {
+        for (int index = 0; index < 200; index++) {
+            BatchProof proof = BatchProof.newBuilder()
+                    .setReceiver("é\"" + "r".repeat(60 * index))
+                    .build();
+            Receipt receipt = Receipt.newBuilder().setBatch(proof).build();
+            String expected = "{\"batch\":" + Json.print(proof) + "}";
+
+            assertThat(Json.print(receipt)).isEqualTo(expected);
+            assertThat(Json.print(receipt)).as("from the cache").isEqualTo(expected);
+            assertThat(Json.printPretty(receipt)).contains("\n    \"receiver\": ");
+        }
     }
 
     @Test

@@ -9,6 +9,9 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.Json;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -16,13 +19,16 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.HttpVersion;
-import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.net.URI;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -35,31 +41,42 @@ import java.util.concurrent.atomic.LongAdder;
  * thousands of TLS handshakes.
  */
 final class HttpSender implements PledgeSender {
-    private static final int EVENT_LOOP_COUNT = 4;
+    private static final int EVENT_LOOP_COUNT = 6;
+    /** The default of 64 KiB holds 40 responses. */
+    private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
+
+    private static final int MAX_DEFERRED_FLUSH_COUNT = 256;
     private static final long RETRY_DELAY_MILLIS = 50;
     /** Longer than the server holds a request before it answers PENDING. */
     private static final long ATTEMPT_TIMEOUT_MILLIS = 7_000;
 
-    private final List<List<String>> urlsByOrganization;
+    /** A connection belongs to the event loop that first asks for it, so each replica's requests start on their own. */
+    private record Target(URI url, Context context) {}
+
+    private final List<List<Target>> targetsByOrganization;
     private final List<String> tokensByResource;
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
     private final HttpClient client;
     private final LongAdder resendCount = new LongAdder();
 
     HttpSender(Cluster cluster, List<String> tokensByResource) {
-        this.urlsByOrganization = cluster.getOrganizations().stream()
-                .map(organization -> organization.getUrls())
+        this.targetsByOrganization = cluster.getOrganizations().stream()
+                .map(organization -> organization.getUrls().stream()
+                        .map(url -> new Target(URI.create(url), ((VertxInternal) vertx).createEventLoopContext()))
+                        .toList())
                 .toList();
         this.tokensByResource = tokensByResource;
-        this.client = vertx.createHttpClient(
-                new HttpClientOptions()
+        this.client = vertx.httpClientBuilder()
+                .with(new HttpClientOptions()
                         .setSsl(true)
                         .setUseAlpn(true)
                         .setProtocolVersion(HttpVersion.HTTP_2)
+                        .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
                         .setSslEngineOptions(new OpenSSLEngineOptions())
                         .setTrustOptions(new PemTrustOptions()
-                                .addCertPath(cluster.getCaFile().toString())),
-                new PoolOptions().setEventLoopSize(EVENT_LOOP_COUNT));
+                                .addCertPath(cluster.getCaFile().toString())))
+                .withConnectHandler(HttpSender::consolidateFlushes)
+                .build();
     }
 
     @Override
@@ -93,6 +110,13 @@ final class HttpSender implements PledgeSender {
         vertx.close().await();
     }
 
+    /** Vert.x flushes each frame. gRPC's client combines them. */
+    private static void consolidateFlushes(HttpConnection connection) {
+        ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
+        context.pipeline()
+                .addBefore(context.name(), null, new FlushConsolidationHandler(MAX_DEFERRED_FLUSH_COUNT, true));
+    }
+
     private static Future<PledgeResponse> readResponse(HttpClientResponse response) {
         return response.body()
                 .map(body -> response.statusCode() / 100 == 2
@@ -104,22 +128,28 @@ final class HttpSender implements PledgeSender {
 
     private final class Submission {
         final CompletableFuture<PledgeResponse> result = new CompletableFuture<>();
-        private final List<String> urls;
+        private final List<Target> targets;
         private final String token;
         private final SubmitPledgeRequest request;
         private final long startNanos = System.nanoTime();
 
         Submission(int organizationIndex, int resourceIndex, SubmitPledgeRequest request) {
-            this.urls = urlsByOrganization.get(organizationIndex);
+            this.targets = targetsByOrganization.get(organizationIndex);
             this.token = tokensByResource.get(resourceIndex);
             this.request = request;
         }
 
         void sendAttempt(int urlIndex) {
+            Target target = targets.get(urlIndex % targets.size());
+            target.context().runOnContext(_ -> sendRequest(target.url(), urlIndex));
+        }
+
+        private void sendRequest(URI url, int urlIndex) {
             RequestOptions options = new RequestOptions()
                     .setMethod(HttpMethod.PUT)
-                    .setAbsoluteURI(urls.get(urlIndex % urls.size()) + "/v1/rounds/" + request.getRoundId()
-                            + "/pledges/" + request.getName())
+                    .setHost(url.getHost())
+                    .setPort(url.getPort())
+                    .setURI("/v1/rounds/" + request.getRoundId() + "/pledges/" + request.getName())
                     .setIdleTimeout(ATTEMPT_TIMEOUT_MILLIS)
                     .putHeader("Authorization", "Bearer " + token)
                     .putHeader("Content-Type", "application/json");

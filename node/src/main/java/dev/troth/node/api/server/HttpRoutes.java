@@ -18,6 +18,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.Comparator;
 
 /** Routes the HTTP requests that are not gRPC calls. Every error, the router's own included, is an ApiError. */
 final class HttpRoutes {
@@ -27,7 +28,10 @@ final class HttpRoutes {
 
     static Router createRouter(Vertx vertx, TrothService service, PrometheusMetrics metrics) {
         Router router = Router.router(vertx);
-        for (Endpoint<?> endpoint : Endpoints.UNARY) {
+        // The router tries one regular expression after another, so the pledges come first.
+        for (Endpoint<?> endpoint : Endpoints.UNARY.stream()
+                .sorted(Comparator.comparing(unary -> !unary.route().waitsForHome()))
+                .toList()) {
             addRoute(router, endpoint.route(), routing -> new HttpCall(service, routing).serve(endpoint, metrics));
         }
         addRoute(router, Endpoints.EXPORT_ROUND, routing -> new HttpCall(service, routing).serveBundle());

@@ -11,6 +11,7 @@ import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.Times;
 import io.netty.buffer.Unpooled;
+import io.netty.util.AsciiString;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -32,6 +33,12 @@ final class Requests {
 
     private static final String BEARER_PREFIX = "Bearer ";
 
+    private static final AsciiString BLOCK_TIME_NAME = AsciiString.cached(BLOCK_TIME_HEADER);
+
+    private record FormattedTime(long millis, AsciiString text) {}
+
+    private static volatile FormattedTime lastBlockTime = new FormattedTime(0, AsciiString.EMPTY_STRING);
+
     private Requests() {}
 
     static CompletableFuture<Caller> authenticate(
@@ -52,7 +59,12 @@ final class Requests {
     static void addBlockTime(TrothService service, MultiMap headers) {
         long timeMillis = service.getBlockTimeMillis();
         if (timeMillis > 0) {
-            headers.set(BLOCK_TIME_HEADER, Times.formatTime(timeMillis));
+            FormattedTime time = lastBlockTime;
+            if (time.millis() != timeMillis) {
+                time = new FormattedTime(timeMillis, AsciiString.cached(Times.formatTime(timeMillis)));
+                lastBlockTime = time;
+            }
+            headers.set(BLOCK_TIME_NAME, time.text());
         }
     }
 
