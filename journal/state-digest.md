@@ -62,7 +62,7 @@ blocks, in a replay too, pays for a digest that they do not use.
 
 ## Version 4: two sums
 
-A replica must verify the live state without the history ([state-transfer.md](state-transfer.md)), so each has its own sum. The same change makes the digest cheaper:
+A replica must verify the live state without the history ([state-transfer.md](state-transfer.md)), so each has its own sum. The same change needs fewer expansions, whose gain was not timed:
 a live row is one entry, hashed as it is stored, and so is a pack of about 90 names. That makes the bytes of those rows part of the rules again.
 
 Rows of the history keep version 2's entries. Any other encoding would need a pass over the whole history at the activation, or a mark in each row. Packs do have such a mark,

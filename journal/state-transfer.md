@@ -55,6 +55,9 @@ The second history also has more live state: twice the resources, and its commit
 - Holding the reported height at 0 would also have kept the receiver's own log for the whole copy. It now discards what a majority without it has archived.
 - A damage marker for each missing segment is linear in the history. Only the ends of a gap have one; a missing file shows the rest.
 
+Sixty random seeds missed two planted bugs: a copy that overwrites newer rows, and a start that keeps an incomplete store. `StateTransferTest` catches both,
+in `copyDoesNotReplaceARowThatALaterBlockHasChanged` and `powerLossAtEachDiskOperationLosesNothing`.
+
 ## Costs and limits
 
 - A history that is all live state moves about three times the bytes: the state, and then inputs and events, where execution needed only the inputs.
