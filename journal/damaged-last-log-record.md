@@ -33,6 +33,8 @@ blocks. The leader now keeps only two in flight while they are full and take ove
 The shifted timing made one case of `BlockTransferTest` miss its limit: delayed frames cancelled several doublings of the response size, each of which costs a
 round trip of 1 s. The size now grows fourfold while a response takes under a quarter of its target.
 
+From rules version 4, [a second copy](two-hops-one-sync.md#the-log) replaces the second sync.
+
 **What remains.** A disk that is rolled back, with that file, shows no damage. Two such losses of three are outside the fault model.
 
 **Tests.** `RecoveryKnownIssueTest.countsALogWithADamagedLastRecordAsLostBesideASecondLostDisk` and

@@ -30,7 +30,7 @@ once, and a block arrived after the scrub. It now waits for a successor's first 
 
 ## Cost
 
-One round trip inside the organization, and two small messages for each follower, for every block.
+One round trip inside the organization, and two small messages for each follower, for every block. [Fewer blocks](two-hops-one-sync.md) now pay it.
 
 In the simulation's production profile, the median of 201 writes at an idle leader rose from 3.3 to 4.2 ms with a round trip of 0.5 ms, and from 14.2 to
 25.4 ms with one of 10 ms. Throughput was not measured.

@@ -49,3 +49,44 @@ as did damage to both the record and `synced-end`.
 | Fewer samples | 81.4 | 45.4 | 1.69 | 27.2 |
 | One sync | 77.9 | 44.7 | 1.75 | 29.5 |
 | Both, with later timers and unpaced immediate inputs | 76.0 | 41.6 | 1.87 | 26.7 |
+
+Knowing the timers after the first one, by itself, took the median effect from 41.6 and 41.7 ms to 41.1 and 42.6 at 25 rounds a second, which is
+noise. It matters when deadlines are closer than a block's latency (`DeadlineBlockTest`). A peer whose clock is ahead by more than a slice's transit time
+still causes a sample for each of its slices.
+
+## Real processes
+
+Four organizations of 3 with `--heap 2g` and start-up caches, without the replicas' own warm-up, on 32 otherwise idle AMD EPYC vCPUs:
+`troth bench steady --grid --rate 5560 --seconds 8`, after 24 s of load in the first series and 20 s in the second. **Each figure is one run.** The history
+checker passed all. The second series has other changes too, and logged its slow tasks. Times are p50 / p99 in ms.
+
+| Series | Variant | Effect | Acknowledgement | CPU a pledge, ms | Stolen CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Four hops, two syncs | 48 / 187 | 53 / 173 | 3.2 | 23.0, so not comparable |
+| | This design | 25 / 83 | 28 / 76 | 3.7 | 2.8 |
+| | Also 6 ms between blocks of commands | 18 / 79 | 22 / 64 | 3.6 | 0.2 |
+| | That, and the [compiler thresholds](block-overhead.md) | 10 / 65 | 16 / 54 | 2.6 | 0.3 |
+| | 6 ms, and ZGC | 12 / 45 | 18 / 46 | 3.2 | 0.8 |
+| | 6 ms, and a young generation of 24 MB with refinement | 18 / 62 | 23 / 63 | 3.7 | 0.6 |
+| 2 | **The thresholds and [batching](block-pacing.md)** | 15 / 76, 11 / 65 | 19 / 72, 16 / 58 | 3.3, 3.0 | 1.5, 0.7 |
+| | Without batching | 12 / 67 | 15 / 56 | 3.3 | 0.3 |
+| | With ZGC | 14 / 66 | 18 / 51 | 3.2 | 1.6 |
+| | With a scheduler time slice of 0.3 ms for all threads but the compilers | 15 / 80, 10 / 48 | 20 / 86, 16 / 46 | 3.3, 3.0 | 7.7, 0.2 |
+
+Batching took the federation from 1,890 blocks a second to about 1,490, and its event loops from 4.3 cores to 3.7. The total CPU does not show that.
+Neither ZGC nor the time slice gained beyond the noise in the second series, so neither was taken. The choice of the worker that ran last, the zeros ahead of the
+log's writes and the archive's one task for each record were not timed by themselves.
+
+**The p99 did not improve, and the target of 18 ms is missed.** I had expected the hops and syncs to decide it. But in the quietest runs the p99 of consecutive periods
+of 0.8 s alternates, as in 80, 19, 98, 19, 22, 46, 22, 63, 21, 19. That is the checkpoints' period of 2 s, and it remains with ZGC. A checkpoint occupies a thread of
+every replica for 100 to 250 ms, and its block takes the fold up to 33 ms. I did not isolate how that delays the other blocks, or run without checkpoints.
+
+## Frames and system calls
+
+A profile of three organizations at 3,000 pledges/s, without the compilers: socket calls and `epoll` take 9% for all connections together, syncs and writes 4%, and
+signatures about 19%. A group of 3 now has 12 frames a block, or 16 with a sample. Two more could go, and neither change was built:
+
+| Change (reasoning) | Why not |
+| --- | --- |
+| A follower's acknowledgement waits for its signature | About 1% of the CPU, and the leader would execute after the followers instead of beside them |
+| The leader's report of its sync travels with the append | The leader's sync would precede the followers' |
