@@ -45,3 +45,14 @@ The examples passed, and `RandomContingencyTest` then found four bugs:
 - A faulty home's timeout before the outcome caused a null dereference in the fold.
 - A call that did not restore the target repeated `TARGET_LOST`.
 - A called pledge did not get the warning that was already in force.
+
+Sequences that were derived from the promises found four more, which the checker had accepted and the sweep does not contain:
+
+- **A call rested on a silent owner.** That owner's standby came last, but counted as certain, so a healthy plant that required it got an effect. A condition must now hold without any
+  other silent owner. The cost: two pledges that need each other are not called while one's owner has acknowledged nothing.
+- **Standby turned a clean stand-down into a half-executed round.** With all three options, a paused owner timed out, and the home called that owner's own standby. This kept `required_kw`
+  until the second timeout, which came after the last moment for a stand-down. A running owner answers a timeout even without its agents, so the home now waits for that answer before it calls the owner.
+- **Skipping only prefixes was too weak under `max_kw`.** With room for 400 kW, a cheap 100 excluded a 350. Neither restored the target, so the first attempt stood, and `required_kw`
+  stood down a round that could keep 750 of 800. The call now tries subsets and keeps the largest total. One limit for all subsets still failed `StandbyOrderTest`, because each restores other
+  conditions. With a limit for each, the call equals an exhaustive search in its 3,000 instances of up to 5 pledges. Beyond 8 pledges it can miss a fit: the problem contains subset sum.
+- **`assured_kw` was no lower bound after a stand-down.** An owner that was cut off subtracted only its own effects.

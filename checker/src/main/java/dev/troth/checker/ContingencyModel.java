@@ -168,6 +168,7 @@ final class ContingencyModel {
             }
         }
         checkMaximum(sumRemainingKw());
+        checkSupport(called, expected);
         HomePledge last = called.stream().max(createCallOrder()).orElseThrow();
         if (solver.sumCalledKw(solver.solveCalled(
                                 pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
@@ -177,6 +178,29 @@ final class ContingencyModel {
                                 .anyMatch(pledge -> createCallOrder().compare(pledge, last) < 0))) {
             violations.add(STANDBY, "round %s called %s needlessly or out of merit order", round.id, last.getId());
         }
+    }
+
+    private void checkSupport(List<HomePledge> called, BitSet expected) {
+        Set<String> unreachableIds = findUnreachableOwnerIds();
+        if (called.stream().anyMatch(pledge -> unreachableIds.contains(pledge.organizationId))) {
+            violations.add(STANDBY, "round %s called an owner that has not answered a timeout", round.id);
+        }
+        Set<String> silentIds = findSilentOwnerIds();
+        called.stream()
+                .collect(Collectors.groupingBy(pledge -> pledge.organizationId))
+                .forEach((ownerId, own) -> {
+                    BitSet supported = round.getSolver()
+                            .solveCalled(pledge -> expected.get(pledge.number - 1)
+                                    && (pledge.organizationId.equals(ownerId)
+                                            || !silentIds.contains(pledge.organizationId)));
+                    if (!own.stream().allMatch(pledge -> supported.get(pledge.number - 1))) {
+                        violations.add(
+                                STANDBY,
+                                "round %s called a pledge of %s that rests on a silent owner",
+                                round.id,
+                                ownerId);
+                    }
+                });
     }
 
     private void applyRelease(List<HomePledge> released, long timeMillis) {
@@ -237,8 +261,8 @@ final class ContingencyModel {
         }
     }
 
-    /** An owner that has a silent effect, and has sent no report in time, comes last. */
-    private Comparator<HomePledge> createCallOrder() {
+    /** Returns the owners that have a silent effect, and have sent no report in time. */
+    private Set<String> findSilentOwnerIds() {
         Set<String> silentIds = round.pledges.stream()
                 .filter(pledge -> pledge.silent)
                 .map(pledge -> pledge.organizationId)
@@ -246,6 +270,11 @@ final class ContingencyModel {
         round.pledges.stream()
                 .filter(pledge -> pledge.reported && !pledge.timedOut)
                 .forEach(pledge -> silentIds.remove(pledge.organizationId));
+        return silentIds;
+    }
+
+    private Comparator<HomePledge> createCallOrder() {
+        Set<String> silentIds = findSilentOwnerIds();
         return Comparator.comparing((HomePledge pledge) -> silentIds.contains(pledge.organizationId))
                 .thenComparingLong(pledge -> getTerms(pledge).getPricePerMwh())
                 .thenComparingInt(pledge -> pledge.number);
@@ -257,8 +286,18 @@ final class ContingencyModel {
     }
 
     private Stream<HomePledge> streamUnconditionalStandby() {
+        Set<String> unreachableIds = findUnreachableOwnerIds();
         return round.pledges.stream()
-                .filter(pledge -> pledge.isCallable() && !getTerms(pledge).hasCondition());
+                .filter(pledge -> pledge.isCallable()
+                        && !unreachableIds.contains(pledge.organizationId)
+                        && !getTerms(pledge).hasCondition());
+    }
+
+    private Set<String> findUnreachableOwnerIds() {
+        return round.pledges.stream()
+                .filter(pledge -> pledge.timedOut && !pledge.reported)
+                .map(pledge -> pledge.organizationId)
+                .collect(Collectors.toSet());
     }
 
     private BitSet solveExpected() {

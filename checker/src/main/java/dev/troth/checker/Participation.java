@@ -86,7 +86,8 @@ final class Participation {
             pledge.setWarningReason(homeUnreachable ? WarningReason.WARNING_REASON_HOME_UNREACHABLE : reason, height);
         }
         if (!warnings.isEmpty()) {
-            long assuredKw = Math.max(0, warning.getAssuredKw() - (countsCancelledEffect ? uncertainKw : 0));
+            long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();
+            long assuredKw = Math.max(0, warning.getAssuredKw() - (countsCancelledEffect ? cancelledKw : 0));
             feedTotals.add(Warning.newBuilder()
                     .setAssuredKw(
                             remainingAmountsKw.isEmpty()

@@ -74,8 +74,12 @@ final class Contingency {
                     removeCallable(round, number - 1);
                     round.getPledges().updateState(number - 1, state -> state.setDisposition(DISPOSITION_SURPLUS));
                 });
-            case ACKNOWLEDGEMENT_OVERDUE -> stopAwaiting(event.getAcknowledgementOverdue(), silent);
-            case ACKNOWLEDGEMENT_TIMED_OUT -> stopAwaiting(event.getAcknowledgementTimedOut(), timedOut);
+            case ACKNOWLEDGEMENT_OVERDUE -> markSilent(event.getAcknowledgementOverdue());
+            case ACKNOWLEDGEMENT_TIMED_OUT -> {
+                markSilent(event.getAcknowledgementTimedOut());
+                timedOut.or(PledgeSets.fromNumbers(
+                        event.getAcknowledgementTimedOut().getNumbersList()));
+            }
             case NOTICE_SENT ->
                 event.getNoticeSent().getLostNumbersList().forEach(number -> awaited.remove(number - 1));
             case EFFECT_REPORTED -> applyReport(round, event.getEffectReported(), timeMillis);
@@ -178,17 +182,17 @@ final class Contingency {
             round.requestEvaluation(timeMillis);
         } else if (wasPending && !isPending()) {
             round.requestEvaluation(timeMillis);
-        } else if (silent.get(index) && !callable.isEmpty()) {
-            // The condition of a standby pledge may hold now.
+        } else if (!(silent.isEmpty() && timedOut.isEmpty()) && !callable.isEmpty()) {
+            // A standby pledge may rest on this effect, or on its owner, from now on.
             round.requestEvaluation(timeMillis + WarningRules.getUpdateDelayMillis(round));
         }
         silent.clear(index);
     }
 
-    private void stopAwaiting(PledgeNumbers numbers, BitSet destination) {
+    private void markSilent(PledgeNumbers numbers) {
         for (int number : numbers.getNumbersList()) {
             awaited.remove(number - 1);
-            destination.set(number - 1);
+            silent.set(number - 1);
         }
     }
 

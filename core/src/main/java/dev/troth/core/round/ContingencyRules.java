@@ -17,6 +17,7 @@ import dev.troth.proto.StandDown;
 import dev.troth.proto.StandbyCall;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,11 +114,12 @@ final class ContingencyRules {
         }
         StandbyOrder standby =
                 round.getPledges().compileSolver(terms, round.getRules()).createStandbyOrder();
-        long limitKw = terms.getMaxKw() == 0
-                ? Long.MAX_VALUE
-                : terms.getMaxKw() - standby.computeRestorableKw(committed, live, state.getCallable());
-        SortedMap<Integer, Long> calledKw =
-                standby.selectCall(committed, expected, sortCallable(standby), terms.getTargetKw(), limitKw);
+        BitSet silentOwners = findSilentOwners();
+        List<BitSet> silentOwnerPledges = silentOwners.stream()
+                .mapToObj(ownerIndex -> round.getPledges().selectByOwner(owner -> owner == ownerIndex))
+                .toList();
+        SortedMap<Integer, Long> calledKw = standby.selectCall(
+                committed, live, expected, sortCallable(standby, silentOwners), silentOwnerPledges, terms);
         if (calledKw.isEmpty()) {
             return null;
         }
@@ -127,19 +129,29 @@ final class ContingencyRules {
         return call.build();
     }
 
-    /** Returns the merit order, except that the owners that have a silent effect and have reported nothing come last. */
-    private int[] sortCallable(StandbyOrder standby) {
+    /** Returns the owners that have a silent effect and have reported nothing. */
+    private BitSet findSilentOwners() {
         AcceptedPledges pledges = round.getPledges();
         BitSet reported = PledgeSets.select(
                 pledges.size(),
                 index -> !state.getTimedOut().get(index)
                         && pledges.getState(index).getEffectResponse() != EFFECT_RESPONSE_UNSPECIFIED);
-        BitSet silentOwners = PledgeSets.subtract(
+        return PledgeSets.subtract(
                 pledges.findOwners(PledgeSets.unite(state.getSilent(), state.getTimedOut())),
                 pledges.findOwners(reported));
-        BitSet last = PledgeSets.intersect(state.getCallable(), pledges.selectByOwner(silentOwners::get));
+    }
+
+    /**
+     * Returns the merit order, except that the pledges of {@code silentOwners} come last. It omits an owner that has not
+     * answered a timeout, because calling it would only prevent the notice or the stand-down.
+     */
+    private int[] sortCallable(StandbyOrder standby, BitSet silentOwners) {
+        AcceptedPledges pledges = round.getPledges();
+        BitSet unreachableOwners = pledges.findOwners(PledgeSets.intersect(state.getTimedOut(), state.getSilent()));
+        BitSet callable = PledgeSets.subtract(state.getCallable(), pledges.selectByOwner(unreachableOwners::get));
+        BitSet last = PledgeSets.intersect(callable, pledges.selectByOwner(silentOwners::get));
         return IntStream.concat(
-                        Arrays.stream(standby.sortByMerit(PledgeSets.subtract(state.getCallable(), last))),
+                        Arrays.stream(standby.sortByMerit(PledgeSets.subtract(callable, last))),
                         Arrays.stream(standby.sortByMerit(last)))
                 .toArray();
     }

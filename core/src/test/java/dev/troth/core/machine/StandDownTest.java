@@ -26,6 +26,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Round;
+import dev.troth.proto.Window;
 import org.junit.jupiter.api.Test;
 
 class StandDownTest extends ContingencyScenario {
@@ -130,6 +131,81 @@ class StandDownTest extends ContingencyScenario {
         federation.runUntil(DEADLINE + 60_100);
 
         assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+    }
+
+    @Test
+    void callsThePledgeThatKeepsRequiredKwIfACheaperOneWouldExcludeIt() {
+        putResources(500, "east:smelter", "east:hydro", "north:peaker", "west:diesel");
+        openRound(ROUND, createCappedTerms().setMaxKw(800).setStandbyKw(450).setRequiredKw(700));
+        submitAccepted(ROUND, "smelter", createFirm("east:smelter", 400));
+        submitAccepted(ROUND, "hydro", createFirm("east:hydro", 400));
+        submitAccepted(
+                ROUND,
+                "diesel",
+                createFirm("west:diesel", 100).setPricePerMwh(50).setStandby(true));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("north:peaker", 350).setPricePerMwh(90).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(getRound(ROUND).getStandDown().getReason()).isEmpty();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(750);
+    }
+
+    @Test
+    void assuresNothingAfterAStandDownWhileTheHomeIsUnreachable() {
+        decideRound(createCappedTerms());
+        federation.runFor(20_000);
+        acknowledgeCommitted();
+        endRound(WINDOW_START + 60_000);
+        federation.runUntil(WINDOW_START);
+        federation.isolate("home", WINDOW_START + 120_000);
+
+        federation.runUntil(WINDOW_START + 59_999);
+        assertThat(getRound("west", ROUND).getAssuredKw()).isEqualTo(800);
+        federation.runFor(1);
+
+        assertThat(getRound("west", ROUND).getAssuredKw()).isZero();
+    }
+
+    @Test
+    void standsDownIfOnlyTheOwnerThatTimedOutHasStandby() {
+        decideRound(
+                createCappedTerms()
+                        .setAcknowledgeWithinMillis(20_000)
+                        .setRequiredKw(800)
+                        .setStandbyKw(100)
+                        .setWindow(Window.newBuilder()
+                                .setStartMillis(DEADLINE + 70_000)
+                                .setEndMillis(DEADLINE + 200_000)),
+                createFirm("west:diesel", 200));
+        federation.pause("west", DEADLINE + 100_000);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter", "east:hydro");
+
+        federation.runUntil(DEADLINE + 70_000);
+
+        assertThat(listNotices())
+                .extracting(EffectNotice::getEffectId, EffectNotice::getCause)
+                .contains(
+                        tuple("east:smelter", DECLINE_CAUSE_STAND_DOWN), tuple("east:hydro", DECLINE_CAUSE_STAND_DOWN));
+    }
+
+    @Test
+    void callsTheStandbyOfAnOwnerOnceItAnswersTheTimeout() {
+        decideRound(
+                createCappedTerms().setAcknowledgeWithinMillis(20_000).setStandbyKw(100),
+                createFirm("west:diesel", 200));
+        federation.pause("west", DEADLINE + 100_000);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter", "east:hydro");
+
+        federation.runUntil(DEADLINE + 99_000);
+        assertThat(getRound(ROUND).getCalledKw()).isZero();
+        federation.runUntil(DEADLINE + 101_000);
+
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "west:peaker");
     }
 
     private ApiError endRound(long atMillis) {

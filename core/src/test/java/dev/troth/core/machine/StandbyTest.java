@@ -8,6 +8,7 @@ import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
@@ -18,6 +19,7 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EscrowInterval;
@@ -137,5 +139,79 @@ class StandbyTest extends ContingencyScenario {
 
         assertThat(listEffects("north")).isEmpty();
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
+    }
+
+    @Test
+    void callsNoPledgeWhoseConditionRestsOnTheStandbyOfASilentOwner() {
+        decideRound(
+                createCappedTerms().setStandbyKw(700),
+                createFirm("north:peaker", 450).setCondition(requirePledge("west:diesel")));
+        federation.isolate("west", DEADLINE + 120_000);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter");
+
+        federation.runUntil(DEADLINE + 119_000);
+
+        assertThat(listEffects("north")).isEmpty();
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(250);
+        federation.runUntil(DEADLINE + 120_100);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "west:diesel");
+        federation.runFor(500);
+        assertThat(listEffects("north")).hasSize(1);
+    }
+
+    @Test
+    void callsAnUnconditionalPledgeIfTwoCheaperOnesRequireEachOtherAndExceedTheMaximum() {
+        putResources(500, "east:smelter", "east:hydro", "north:first", "north:second", "west:diesel");
+        openRound(ROUND, createCappedTerms().setMaxKw(800).setStandbyKw(2_000));
+        submitAccepted(ROUND, "smelter", createFirm("east:smelter", 400));
+        submitAccepted(ROUND, "hydro", createFirm("east:hydro", 400));
+        submitAccepted(
+                ROUND,
+                "first",
+                createFirm("north:first", 300)
+                        .setCondition(requirePledge("north:second"))
+                        .setStandby(true));
+        submitAccepted(
+                ROUND,
+                "second",
+                createFirm("north:second", 300)
+                        .setCondition(requirePledge("north:first"))
+                        .setStandby(true));
+        submitAccepted(
+                ROUND,
+                "diesel",
+                createFirm("west:diesel", 350).setPricePerMwh(50).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(750);
+    }
+
+    @Test
+    void callsAPledgeThatFitsTheMaximumBecauseADependentIsLost() {
+        putResources(500, "east:smelter", "east:hydro", "west:battery", "north:peaker", "west:diesel");
+        openRound(ROUND, createCappedTerms().setMaxKw(800).setStandbyKw(2_000));
+        submitAccepted(ROUND, "smelter", createFirm("east:smelter", 200));
+        Condition.Builder either = Condition.newBuilder();
+        either.getAnyOfBuilder()
+                .addConditions(requirePledge("east:smelter"))
+                .addConditions(requirePledge("north:peaker"));
+        submitAccepted(ROUND, "hydro", createFirm("east:hydro", 200).setCondition(either));
+        submitAccepted(ROUND, "battery", createFirm("west:battery", 400));
+        submitAccepted(
+                ROUND,
+                "diesel",
+                createFirm("west:diesel", 400).setPricePerMwh(50).setStandby(true));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("north:peaker", 450).setPricePerMwh(90).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter", "east:hydro");
     }
 }
