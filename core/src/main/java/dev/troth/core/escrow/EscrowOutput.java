@@ -1,9 +1,9 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.EffectNotice;
-import dev.troth.proto.EffectWarning;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +16,7 @@ public record EscrowOutput(
         List<PledgeView> answeredPledges,
         List<IssuedEffect> effects,
         List<EffectNotice> notices,
-        List<EffectWarning> warnings) {
+        List<IssuedWarning> warnings) {
     EscrowOutput() {
         this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }

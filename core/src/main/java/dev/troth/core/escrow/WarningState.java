@@ -9,12 +9,15 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.WarningUpdates;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,7 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
     private static final int MAX_LISTED_ORGANIZATION_COUNT = 8;
 
     /** Returns an entry for each live effect whose reason or listed organizations differ from {@code previous}. */
-    List<EffectWarning> listChanges(Participation round, WarningState previous) {
+    List<IssuedWarning> listChanges(Participation round, WarningState previous) {
         EffectWarning.Builder shared = EffectWarning.newBuilder()
                 .setRoundId(round.getId())
                 .setWindow(round.getWindow())
@@ -38,9 +41,9 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
         if (warning != null) {
             shared.setAssuredKw(round.getAssuredKw());
         }
-        EffectWarning template = shared.build();
+        Map<WarningReason, EffectWarning> sharedByReason = new EnumMap<>(WarningReason.class);
         boolean hasOtherOrganizations = !listOrganizations().equals(previous.listOrganizations());
-        List<EffectWarning> entries = new ArrayList<>();
+        List<IssuedWarning> entries = new ArrayList<>();
         for (OwnPledge pledge : round.getPledges().listPledges()) {
             if (!pledge.isCommitted() || isCancelled(pledge)) {
                 continue;
@@ -48,12 +51,12 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
             WarningReason reason = findReason(round, pledge.getNumber());
             if (reason != previous.findReason(round, pledge.getNumber())
                     || (hasOtherOrganizations && reason != WARNING_REASON_CLEARED)) {
-                entries.add(template.toBuilder()
-                        .setEffectId(pledge.getId())
-                        .setResource(pledge.getResourceId())
-                        .setKw(pledge.getCommittedKw())
-                        .setReason(reason)
-                        .build());
+                entries.add(new IssuedWarning(
+                        sharedByReason.computeIfAbsent(
+                                reason, _ -> shared.setReason(reason).build()),
+                        pledge.getResourceId(),
+                        pledge.getName(),
+                        pledge.getCommittedKw()));
             }
         }
         return entries;
@@ -73,16 +76,16 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
     }
 
     /** Returns the entries that are in force for the effects that a call has just issued. */
-    List<EffectWarning> listForCall(Participation round, List<PledgeChange> changes) {
-        Set<String> calledIds = changes.stream()
+    List<IssuedWarning> listForCall(Participation round, List<PledgeChange> changes) {
+        Set<String> calledNames = changes.stream()
                 .filter(change -> change.event() instanceof PledgeEvent.Issued
                         && change.pledge().isSet(PledgeField.RETAINED))
-                .map(change -> change.pledge().getId())
+                .map(change -> change.pledge().getName())
                 .collect(Collectors.toSet());
-        return calledIds.isEmpty()
+        return calledNames.isEmpty()
                 ? List.of()
                 : listChanges(round, new WarningState(null, false)).stream()
-                        .filter(entry -> calledIds.contains(entry.getEffectId()))
+                        .filter(entry -> calledNames.contains(entry.pledgeName()))
                         .toList();
     }
 

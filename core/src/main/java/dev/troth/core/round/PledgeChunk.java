@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,7 +14,6 @@ import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.AcceptedPledgeChunk;
 import dev.troth.proto.AcceptedPledgeState;
-import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundRow;
@@ -66,13 +66,9 @@ final class PledgeChunk {
     static PledgeChunk fromRow(AcceptedPledgeChunk row, String roundProduct) {
         PledgeChunk chunk = new PledgeChunk(
                 new int[CAPACITY * ENTRY_LENGTH], row.getOffers().toByteArray());
+        byte[] product = roundProduct.getBytes(UTF_8);
         for (int position = 0; position < row.getOfferSizesCount(); position++) {
-            int offerSize = row.getOfferSizes(position);
-            chunk.addEntry(
-                    row.getOwnerIndexes(position),
-                    chunk.parseEntryFields(chunk.offerBytes, offerSize),
-                    offerSize,
-                    roundProduct);
+            chunk.restoreEntry(row.getOwnerIndexes(position), row.getOfferSizes(position), product);
         }
         for (int position = 0; position < row.getStatesCount(); position++) {
             chunk.setState(position, row.getStates(position));
@@ -206,31 +202,29 @@ final class PledgeChunk {
         entries[entryStart + OWNER_AND_FLAGS] = (ownerIndex << FLAG_BIT_COUNT) | flags;
     }
 
-    /** Parses an offer with an empty condition in place of its own, which {@link #addEntry} does not read. */
-    private Offer parseEntryFields(int start, int length) {
-        var output = new WireWriter();
-        for (var offer = new WireReader(offers, start, length); offer.readField(); ) {
-            if (offer.getFieldNumber() != Offer.TERMS_FIELD_NUMBER) {
-                copyField(offer, output);
-                continue;
-            }
-            int mark = output.beginMessage(Offer.TERMS_FIELD_NUMBER);
-            for (var terms = new WireReader(offers, offer.getValueStart(), offer.getValueLength());
-                    terms.readField(); ) {
-                if (terms.getFieldNumber() == PledgeTerms.CONDITION_FIELD_NUMBER) {
-                    output.writeMessage(PledgeTerms.CONDITION_FIELD_NUMBER, Condition.getDefaultInstance());
-                } else {
-                    copyField(terms, output);
+    /** As {@link #addEntry(int, Offer, int, String)} for the next stored offer, which it reads in place. */
+    private void restoreEntry(int ownerIndex, int offerSize, byte[] roundProduct) {
+        int kw = 0;
+        int flags = 0;
+        for (var offer = new WireReader(offers, offerBytes, offerSize); offer.readField(); ) {
+            if (offer.getFieldNumber() == Offer.PRODUCT_FIELD_NUMBER
+                    && Arrays.equals(
+                            offers, offer.getValueStart(), offer.getPosition(), roundProduct, 0, roundProduct.length)) {
+                flags |= COUNTED;
+            } else if (offer.getFieldNumber() == Offer.TERMS_FIELD_NUMBER) {
+                for (var terms = new WireReader(offers, offer.getValueStart(), offer.getValueLength());
+                        terms.readField(); ) {
+                    switch (terms.getFieldNumber()) {
+                        case PledgeTerms.KW_FIELD_NUMBER -> kw = Math.toIntExact(terms.getLong());
+                        case PledgeTerms.ESCROW_FIELD_NUMBER ->
+                            flags |= terms.getLong() == ESCROW_SHARED.getNumber() ? SHARED : 0;
+                        case PledgeTerms.CONDITION_FIELD_NUMBER -> flags |= CONDITIONAL;
+                        default -> {}
+                    }
                 }
             }
-            output.endMessage(mark);
         }
-        return Protobufs.parseTrusted(
-                Offer.parser(), UnsafeByteOperations.unsafeWrap(output.getBuffer(), 0, output.getSize()), "offer");
-    }
-
-    private void copyField(WireReader reader, WireWriter output) {
-        output.writeRawBytes(offers, reader.getFieldStart(), reader.getPosition() - reader.getFieldStart());
+        addEntry(ownerIndex, kw, flags, offerSize);
     }
 
     private ByteString getOffers(int start, int length) {

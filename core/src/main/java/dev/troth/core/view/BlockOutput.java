@@ -4,7 +4,6 @@ import dev.troth.core.store.RowSource;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.EffectNotice;
-import dev.troth.proto.EffectWarning;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RoundUpdate;
 import java.util.List;
@@ -37,7 +36,7 @@ public record BlockOutput(
         List<PledgeView> answeredPledges,
         List<IssuedEffect> effects,
         List<EffectNotice> notices,
-        List<EffectWarning> warnings,
+        List<IssuedWarning> warnings,
         List<RoundUpdate> roundUpdates,
         long nextTimerMillis,
         long commonDeadlineMillis,

@@ -6,6 +6,7 @@ import dev.troth.checker.history.ReplicaLog;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.ledger.stream.Batches;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
@@ -60,7 +61,9 @@ final class RecordedBlocks {
             feedPages.add(ListEffectsResponse.newBuilder()
                     .addAllEffects(
                             output.effects().stream().map(IssuedEffect::toProto).toList())
-                    .addAllWarnings(output.warnings())
+                    .addAllWarnings(output.warnings().stream()
+                            .map(IssuedWarning::toProto)
+                            .toList())
                     .addAllNotices(output.notices())
                     .build());
         }

@@ -174,7 +174,7 @@ final class TestOrganization {
         }
         blocks.addBlock(rules, deliveries, output);
         notices.addAll(output.notices());
-        warnings.addAll(output.warnings());
+        output.warnings().forEach(warning -> warnings.add(warning.toProto()));
         output.effects().forEach(effect -> effects.add(effect.toProto()));
         assertThat(output.events().list(Event.KindCase.ESCROW))
                 .filteredOn(event -> event.getEscrow().hasEffectIssued())

@@ -97,7 +97,7 @@ final class EffectReads {
         BlockOutput output = block.output();
         output.effects().forEach(effect -> waiters.signal(effect.resourceId()));
         output.notices().forEach(notice -> waiters.signal(notice.getResource()));
-        output.warnings().forEach(warning -> waiters.signal(warning.getResource()));
+        output.warnings().forEach(warning -> waiters.signal(warning.resourceId()));
         if (!output.effects().isEmpty()
                 || !output.notices().isEmpty()
                 || !output.warnings().isEmpty()) {

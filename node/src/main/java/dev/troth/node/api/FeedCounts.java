@@ -3,7 +3,6 @@ package dev.troth.node.api;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
-import dev.troth.proto.EffectWarning;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.WarningReason;
@@ -67,7 +66,8 @@ public record FeedCounts(
                                 .count(),
                         output.timeMillis()),
                 warnings.addBlock(
-                        output.warnings().stream().map(EffectWarning::getReason),
+                        output.warnings().stream()
+                                .map(warning -> warning.shared().getReason()),
                         homeEvents.stream()
                                 .filter(event -> event.getWarningReceived().getUnconfirmedOrganizationsCount() > 0)
                                 .count(),

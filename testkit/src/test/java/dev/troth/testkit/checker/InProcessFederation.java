@@ -6,6 +6,7 @@ import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.Slices;
@@ -103,7 +104,9 @@ final class InProcessFederation {
                                 .map(IssuedEffect::toProto)
                                 .toList())
                         .addAllNotices(output.notices())
-                        .addAllWarnings(output.warnings())
+                        .addAllWarnings(output.warnings().stream()
+                                .map(IssuedWarning::toProto)
+                                .toList())
                         .build())
                 .toList();
     }

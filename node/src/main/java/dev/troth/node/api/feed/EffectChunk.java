@@ -2,6 +2,7 @@ package dev.troth.node.api.feed;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
@@ -36,12 +37,16 @@ final class EffectChunk {
     List<FeedEntry> decodeEntries() {
         List<FeedEntry> entries = new ArrayList<>(MAX_ENTRY_COUNT);
         StoredEffect round = StoredEffect.getDefaultInstance();
+        EffectWarning warning = EffectWarning.getDefaultInstance();
         for (StoredEffect stored : parseEffects()) {
             round = stored.hasWindow() ? stored : round;
             if (stored.hasNotice()) {
                 entries.add(new FeedEntry.OfNotice(stored.getNotice()));
             } else if (stored.hasWarning()) {
-                entries.add(new FeedEntry.OfWarning(stored.getWarning()));
+                warning = stored.getWarning().getSerializedSize() > 0 ? stored.getWarning() : warning;
+                entries.add(new FeedEntry.OfWarning(
+                        new IssuedWarning(warning, stored.getResourceId(), stored.getPledgeName(), stored.getKw())
+                                .toProto()));
             } else {
                 entries.add(new FeedEntry.OfEffect(new IssuedEffect(
                         round.getRoundId(),
@@ -67,6 +72,7 @@ final class EffectChunk {
     static final class Writer {
         private final WireWriter output = new WireWriter();
         private String lastRoundId = "";
+        private EffectWarning lastWarning = EffectWarning.getDefaultInstance();
 
         void add(IssuedEffect effect) {
             int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
@@ -75,9 +81,7 @@ final class EffectChunk {
                 output.writeString(StoredEffect.ROUND_ID_FIELD_NUMBER, effect.roundId());
                 output.writeMessage(StoredEffect.WINDOW_FIELD_NUMBER, effect.window());
             }
-            output.writeString(StoredEffect.RESOURCE_ID_FIELD_NUMBER, effect.resourceId());
-            output.writeString(StoredEffect.PLEDGE_NAME_FIELD_NUMBER, effect.pledgeName());
-            output.writeLong(StoredEffect.KW_FIELD_NUMBER, effect.kw());
+            writePledge(effect.resourceId(), effect.pledgeName(), effect.kw());
             output.writeLong(StoredEffect.LATE_FIELD_NUMBER, effect.late() ? 1 : 0);
             output.endMessage(mark);
         }
@@ -88,10 +92,20 @@ final class EffectChunk {
             output.endMessage(mark);
         }
 
-        void add(EffectWarning warning) {
+        void add(IssuedWarning warning) {
             int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
-            output.writeMessage(StoredEffect.WARNING_FIELD_NUMBER, warning);
+            output.writeMessage(
+                    StoredEffect.WARNING_FIELD_NUMBER,
+                    warning.shared().equals(lastWarning) ? EffectWarning.getDefaultInstance() : warning.shared());
+            lastWarning = warning.shared();
+            writePledge(warning.resourceId(), warning.pledgeName(), warning.kw());
             output.endMessage(mark);
+        }
+
+        private void writePledge(String resourceId, String pledgeName, long kw) {
+            output.writeIdentifier(StoredEffect.RESOURCE_ID_FIELD_NUMBER, resourceId);
+            output.writeIdentifier(StoredEffect.PLEDGE_NAME_FIELD_NUMBER, pledgeName);
+            output.writeLong(StoredEffect.KW_FIELD_NUMBER, kw);
         }
 
         /** Returns a copy of the entries added since {@link #clear}. */
@@ -102,6 +116,7 @@ final class EffectChunk {
         void clear() {
             output.clear();
             lastRoundId = "";
+            lastWarning = EffectWarning.getDefaultInstance();
         }
     }
 }

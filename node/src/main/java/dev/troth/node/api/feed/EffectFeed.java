@@ -4,10 +4,10 @@ import dev.troth.core.block.ChainState;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.proto.EffectNotice;
-import dev.troth.proto.EffectWarning;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -87,7 +87,7 @@ public final class EffectFeed implements Projection {
     }
 
     synchronized void append(
-            long blockHeight, List<IssuedEffect> effects, List<EffectNotice> notices, List<EffectWarning> warnings) {
+            long blockHeight, List<IssuedEffect> effects, List<EffectNotice> notices, List<IssuedWarning> warnings) {
         height = blockHeight;
         effects.forEach(segments.getLast()::add);
         notices.forEach(segments.getLast()::add);

@@ -2,8 +2,8 @@ package dev.troth.node.api.feed;
 
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.proto.EffectNotice;
-import dev.troth.proto.EffectWarning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -68,9 +68,9 @@ final class EffectSegment {
         countEntry(notice.getResource());
     }
 
-    void add(EffectWarning warning) {
+    void add(IssuedWarning warning) {
         lastChunk.add(warning);
-        countEntry(warning.getResource());
+        countEntry(warning.resourceId());
     }
 
     private void countEntry(String resourceId) {

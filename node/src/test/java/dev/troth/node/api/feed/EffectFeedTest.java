@@ -7,6 +7,7 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.core.view.IssuedWarning;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
@@ -100,11 +101,8 @@ class EffectFeedTest {
     void pageHasWarningsOnlyOnRequest() {
         EffectFeed feed = new EffectFeed(store);
         int warningCount = 10 * FeedPage.MAX_WARNING_COUNT;
-        EffectWarning warning = EffectWarning.newBuilder()
-                .setEffectId("org:p")
-                .setResource("org:a")
-                .setAssuredKw(0)
-                .build();
+        var warning =
+                new IssuedWarning(EffectWarning.newBuilder().setAssuredKw(0).build(), "org:a", "p", 1);
         feed.append(1, List.of(), List.of(), Collections.nCopies(warningCount, warning));
         feed.append(2, List.of(createEffect("q", "org:a")), List.of(), List.of());
         store.write(encode(feed.captureChanges()));
@@ -116,11 +114,28 @@ class EffectFeedTest {
         assertThat(new EffectFeed(store).read(0, Long.MAX_VALUE, Set.of("org:a"), withoutWarnings))
                 .isEqualTo(warningCount + 1);
 
-        assertThat(withWarnings.toResponse("").getWarningsList()).containsOnly(warning);
+        assertThat(withWarnings.toResponse("").getWarningsList()).containsOnly(warning.toProto());
         assertThat(withWarnings.toResponse("").getHasMore()).isTrue();
         assertThat(withoutWarnings.toResponse("").getEffectsList()).hasSize(1);
         assertThat(withoutWarnings.toResponse("").getNoticesList()).isEmpty();
         assertThat(withoutWarnings.toResponse("").getWarningsList()).isEmpty();
+    }
+
+    @Test
+    void restoresTheSharedFieldsOfWarningsInEveryChunk() {
+        EffectFeed feed = new EffectFeed(store);
+        List<IssuedWarning> warnings = IntStream.range(0, 3 * EffectChunk.MAX_ENTRY_COUNT)
+                .mapToObj(index -> new IssuedWarning(
+                        EffectWarning.newBuilder().setAssuredKw(index / 10).build(), "org:a", "p" + index, index))
+                .toList();
+        feed.append(1, List.of(), List.of(), warnings);
+        store.write(encode(feed.captureChanges()));
+        FeedPage page = new FeedPage(1, /* includesWarnings= */ true);
+
+        new EffectFeed(store).read(0, Long.MAX_VALUE, null, page);
+
+        assertThat(page.toResponse("").getWarningsList())
+                .isEqualTo(warnings.stream().map(IssuedWarning::toProto).toList());
     }
 
     @Test
