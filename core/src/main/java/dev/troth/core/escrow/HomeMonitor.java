@@ -223,7 +223,11 @@ final class HomeMonitor {
         long maxIntervalMillis = home.marked.isEmpty() ? getMaxProbeIntervalMillis(homeId, home, lastMillis) : 0;
         long intervalMillis = MIN_PROBE_INTERVAL_MILLIS
                 * Long.highestOneBit(Math.max(1, maxIntervalMillis / MIN_PROBE_INTERVAL_MILLIS));
-        return (lastMillis / intervalMillis + 1) * intervalMillis;
+        long probeMillis = (lastMillis / intervalMillis + 1) * intervalMillis;
+        // The answer to a probe after a window's end releases that round's timer.
+        long endMillis = Math.clamp(home.unmarked.getNextDueMillis(), lastMillis + 1, probeMillis);
+        return Math.min(
+                probeMillis, Math.ceilDiv(endMillis, WINDOW_PROBE_INTERVAL_MILLIS) * WINDOW_PROBE_INTERVAL_MILLIS);
     }
 
     private long getMaxProbeIntervalMillis(String homeId, Home home, long lastMillis) {
