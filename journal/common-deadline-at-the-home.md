@@ -45,6 +45,10 @@ All runs passed the history checker. Cells are p50 / p99 in ms.
 | c9d55c73, one run | 713 / 854 | 936 / 1,148 | 671 |
 | 0c82e4dd, with the first three rows, two runs | 2 / 41, 1 / 49 | 285 / 398, 361 / 408 | 348, 351 |
 
+**The target of 250 ms is missed.** The deciding blocks are proposed within 50 ms, and the rest is spent until the participants have executed them. In the replay, escrow is three quarters of the remaining fold.
+The longest collection pauses of those runs were 30 to 54 ms. Those runs had a `timer_work` of 20,000. No other value was timed, and neither was the postponed checkpoint.
+Smaller blocks may shorten the other pledges' wait.
+
 ## Costs
 
 - Grants are held from 1 s before a common deadline. A firm pledge must fit beside them, and a home that is cut off in that second keeps them.
