@@ -162,7 +162,7 @@ public enum Table {
 
     /** Returns those of {@code ids} that have a row. It reads a repeated id once, and holds one value at a time. */
     public Set<String> findExistingIds(StateReader store, List<String> ids) {
-        store.prefetchRows(ids.stream().map(this::getKey).toList());
+        store.prefetchRows(ids.stream().distinct().map(this::getKey).toList());
         return ids.stream()
                 .distinct()
                 .filter(id -> store.get(getKey(id)) != null)

@@ -51,6 +51,7 @@ class LargeRowTest extends Scenario {
 
     private final TestOrganization home = federation.getOrganization("home");
     private int readKeyCount;
+    private int prefetchedKeyCount;
 
     @Test
     void acknowledgesTheEffectsOfAStoredRoundWithoutRetainingItsConditions() {
@@ -156,6 +157,7 @@ class LargeRowTest extends Scenario {
 
         assertThat(input.retiredRoundIds).containsExactly(ROUND);
         assertThat(readKeyCount).isEqualTo(1);
+        assertThat(prefetchedKeyCount).isEqualTo(1);
     }
 
     @Test
@@ -248,7 +250,12 @@ class LargeRowTest extends Scenario {
     private StateReader createCountingStore() {
         return (StateReader) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {StateReader.class}, (_, method, arguments) -> {
-                    readKeyCount += arguments != null && arguments[0] instanceof List<?> keys ? keys.size() : 1;
+                    int keyCount = arguments != null && arguments[0] instanceof List<?> keys ? keys.size() : 1;
+                    if (method.getName().equals("prefetchRows")) {
+                        prefetchedKeyCount += keyCount;
+                    } else {
+                        readKeyCount += keyCount;
+                    }
                     return method.invoke(home.store, arguments);
                 });
     }

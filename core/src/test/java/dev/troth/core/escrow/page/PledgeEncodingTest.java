@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 final class PledgeEncodingTest {
     /** These locate the name and the options, or are not stored. */
-    private static final Set<String> LAYOUT_FIELDS = Set.of("NAME_LENGTH", "RECORD_OFFSET", "OPTIONS_LENGTH", "LINK");
+    private static final Set<String> LAYOUT_FIELDS =
+            Set.of("NAME_LENGTH", "RECORD_OFFSET", "OPTIONS_LENGTH", "LINK", "CONDITION_HINT");
 
     @Test
     void digestCoversEveryFieldOfAPledge() throws IllegalAccessException {
