@@ -143,3 +143,29 @@ Two organizations of three replicas on 32 shared cores, at load averages of 20 t
 A third of the large `verify` is SHA-256, because commands run without the optimizing compiler. With
 `TROTH_JAVA_OPTIONS="-Xmn32m -XX:TieredStopAtLevel=4"` it took 4.4, 3.5 and 4.1 s, against 6.4, 6.7 and 6.5 s. A small `show` then took
 1.19, 1.23 and 1.22 s, against 1.01, 1.01 and 1.09 s. Small commands are the common case, so the launcher's options stay.
+
+## HTTP/JSON at a fifth of the stream's rate
+
+I expected the server to be the limit. It was mostly the load generator: Vert.x ran every connection on the sending thread's one event loop, flushed each frame, and
+left the connection's window at 64 KiB. In the server's event loops, a quarter was printing JSON, 8% parsing, and 7% matching routes.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Print a pledge with its receipt: one JSON text for a shared batch proof, and encoded field names. CPU µs, 14 pledges a proof | 17.0, 15.9, 16.4 | 7.7, 9.2, 9.0 |
+| Parse it: no lock for a layout, and no stream for each string | 17.6, 18.5, 19.5 | 9.7, 9.5, 10.6 |
+| Parse and verify a unary response in the SDK: equal proofs are verified once. I had expected a factor of 10 | 11.5, 12.3, 12.3 | 9.0, 8.8, 8.6 |
+| `audit explain` of 50,000 pledges: no pattern for ASCII text, and no flush for each row. CPU s | 10.0, 10.4 | 8.8, 8.8 |
+| Pledge routes first, and one formatted block time | Not timed alone | |
+
+Those figures are from a busy host. `bench paths --seconds 4` on 32 idle vCPUs, one run each, with the repaired generator in the second:
+
+| Pledges a second; server and client µs a pledge | Before | After |
+| --- | --- | --- |
+| Stream, whose code did not change | 86,765; 104; 7 | 75,932; 126; 9 |
+| Unary gRPC | 33,825; 191; 77 | 30,510; 218; 87 |
+| HTTP/JSON | 19,258; 235; 93 | 30,609; 203; 66 |
+
+HTTP now equals unary gRPC. Both keep 2,000 calls open where the stream keeps 10,000, so latency bounds their rates too.
+
+The stream's 7 to 9 µs in the generator and the SDK were left: the profile is flat, and mostly TLS, system calls and wake-ups for each message. The Python client still
+pays a handshake for each request.

@@ -1,11 +1,11 @@
 # The first burst after a start
 
 **Problem.** At 60 organizations, the first common deadline after a start took twice as long as the third
-([closing-trace.md](closing-trace.md#t2)). A market closes four times an hour, so its code is nearly always cold.
+([closing-trace.md](closing-trace.md)). A market closes four times an hour, so its code is nearly always cold.
 
 ## Measurement
 
-`tools/burst-benchmark` records T2 with 60 block executors in one process. A new JVM then executes one organization's blocks,
+The figures before the last section are of the prototype in bf289fd. Its `tools/burst-benchmark` records 12,500 rounds at one deadline with 60 block executors in one process. A new JVM then executes one organization's blocks,
 including the minute of traffic before the deadline, and measures the second around it. Times are CPU milliseconds, with four such
 processes on 8 virtual cores of a busy host. These rows are single runs at 6f1ea1e, whose fold had more to do than today's.
 
@@ -55,36 +55,21 @@ Two organizations of 3 and the client shared 4 cores. 3,000 HTTP/1.1 pledges arr
 | With it, 30 s | 0 | 93 / 232 |
 | With it, 100 s | 0 | 39 / 89 |
 
-## After the fold
+## With rules version 4
 
-These were not timed separately.
+The synthetic market now has four organizations, so that two homes pass the threshold for solving ahead of a deadline. A quarter of its effects are acknowledged,
+and the others cause warnings. It took 54 s of CPU on a busy host, and twelve replicas on 32 idle vCPUs finished in 35 s.
 
-- **The API executor parsed every participation event** to find outcomes, and it also answers pledges. The fold now hands them over.
-- **The load generator received 750,000 outcomes,** and timed only the participants'. It now asks for those alone.
-- **Checkpoints wait for a burst to end,** within their limit of 6 s. Capturing and evicting rounds was a tenth of the folds' time.
+`bench aligned --grid --feeds --rate 5560 --aligned-rounds 5000`, the first deadline after a start without start-up caches, one run each. The cold run waited 28 s
+for the host's CPUs, and the warm one 1 s.
 
-With these and cheaper closing rules, the first burst on 60 organizations' machines had a p99 of 950 ms instead of 2,490, and other
-pledges 574 ms instead of 1,313 (4f91669, one run). The targets are 300 and 200. In that run:
-
-- The machines of the second to fifth busiest organizations were a quarter to two thirds idle, and their replicas paused for at most 70 ms in
-  that second. So the young generation kept its size.
-- The busiest organization is the limit. The slowest rounds' deciding blocks needed 385 ms from proposal to report, behind up to seven others.
-
-## Rejected: a budget for outcomes
-
-A byte of outcomes costs the fold about eight times as much as a byte of offers, so a full block took over 100 ms. In 5c9ec72, which the next commit reverts, a block takes 64 KiB of
-outcomes that resolve pledges, and other senders' slices pass the rest. While more wait, 3 blocks are in flight instead of up to 8.
-
-A smaller budget for all slices in a burst was rejected by reasoning: a sustained overload looks like a burst, and commands would then
-starve the slices. Outcomes are about 300 KB/s at the highest steady rates, so their budget is inert there.
-
-Two organizations on 8 cores closed 4,000 rounds at once, three times after a start without the warm-up. Each cell has the p99s, in ms.
-
-| | Acknowledgement | Deadline-to-effect |
+| | Cold | Warm |
 | --- | --- | --- |
-| Without the budget | 1,330, 590, 471 | 2,021, 867, 645 |
-| With it | 1,370, 691, 508 | 1,657, 787, 636 |
+| Deadline-to-effect p50 / p99, ms | 718 / 1,043 | 285 / 364 |
+| Other pledges' acknowledgement p99, ms | 990 | 272 |
+| Timely pledges acknowledged, % | 99.43 | 100 |
 
-An earlier pair of runs with the budget, 6,000 rounds and twice the load had acknowledgement p99s of 20 s and 1.4 s, and no baseline.
-With one peer, an answer waits behind that peer's outcomes whatever a block takes, so this set-up could show only harm. The idea needs a run with
-sixty organizations.
+**Memory.** A market holds 36 MiB. A fixed charge would lower the state's limit, which the leader logs and peers' windows follow. The warm-up instead uses only what
+the state leaves of its budget, and ends after the block in which that falls below 256 MiB.
+
+Raft, TLS and HTTP are still compiled only by real traffic.
