@@ -32,7 +32,7 @@
 [decline-blocked-by-pending-change](decline-blocked-by-pending-change.md), [declines-and-notices](declines-and-notices.md),
 [deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
 [deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
-[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
+[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
 [effects-overstated-remaining-power](effects-overstated-remaining-power.md), [last-message-can-be-lost](last-message-can-be-lost.md),
 [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
 [stand-down](stand-down.md), [standby](standby.md)

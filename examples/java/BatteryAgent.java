@@ -1,14 +1,12 @@
 import static dev.troth.client.TrothClient.await;
 
-import dev.troth.client.EffectFeed;
-import dev.troth.client.InvalidReceiptException;
+import dev.troth.client.EffectRunner;
 import dev.troth.client.RoundFeed;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
-import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.ErrorCode;
@@ -22,7 +20,6 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Resource;
-import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -36,13 +33,13 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -57,7 +54,8 @@ import java.util.concurrent.locks.LockSupport;
  * restarted at any moment: pledge names derive from the round, and the effect feed resumes at a stored cursor. The
  * directory CURSOR_FILE.withdrawals has an empty file for each pledge that the agent itself has withdrawn.
  *
- * <p>Arguments: FEDERATION_FILE RESOURCE_ID CURSOR_FILE. The agent's token is in TROTH_TOKEN.
+ * <p>Arguments: FEDERATION_FILE RESOURCE_ID CURSOR_FILE. The agent's token is in TROTH_TOKEN. Each process of a
+ * redundant pair has a name of its own in TROTH_INSTANCE.
  */
 public final class BatteryAgent {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
@@ -66,8 +64,6 @@ public final class BatteryAgent {
     private static final Duration RESOURCE_POLL_INTERVAL = Duration.ofSeconds(1);
     /** The client retries OVERLOADED until its timeout, during which the request's thread serves no other round. */
     private static final Duration PLEDGE_TIMEOUT = Duration.ofSeconds(3);
-
-    private static final String CURSOR_PATTERN = "[!-~]{0,256}";
 
     private BatteryAgent() {}
 
@@ -86,7 +82,8 @@ public final class BatteryAgent {
                 TrothClient pledgeClient = builder.setTimeout(PLEDGE_TIMEOUT).build()) {
             Resource battery = fetchResource(client, args[1]);
             Thread.startVirtualThread(new Pledger(pledgeClient, battery, Path.of(args[2] + ".withdrawals"))::run);
-            new Dispatcher(client, battery.getId(), Path.of(args[2])).run();
+            String instance = System.getenv().getOrDefault("TROTH_INSTANCE", "");
+            new EffectRunner(client, args[1], Path.of(args[2]), instance, new Inverter(client, args[1])).run();
         } catch (ApiException e) {
             System.err.println("BatteryAgent: " + e.getMessage());
             System.exit(1);
@@ -426,98 +423,46 @@ public final class BatteryAgent {
         }
     }
 
-    /** Follows the effect feed, and programs the inverter. */
-    private static final class Dispatcher implements EffectFeed.WarningListener {
-        private final TrothClient client;
-        private final String resourceId;
-        private final Path cursorFile;
-
-        Dispatcher(TrothClient client, String resourceId, Path cursorFile) {
-            this.client = client;
-            this.resourceId = resourceId;
-            this.cursorFile = cursorFile;
-        }
-
-        void run() throws IOException, InterruptedException {
-            String cursor =
-                    Files.exists(cursorFile) ? Files.readString(cursorFile, StandardCharsets.ISO_8859_1).strip() : "";
-            if (!cursor.matches(CURSOR_PATTERN)) {
-                System.err.println("reading the feed from its start: cursorFile=" + cursorFile + " is corrupt");
-                cursor = "";
-            }
-            while (true) {
-                try {
-                    cursor = handlePage(cursor);
-                } catch (ApiException e) {
-                    if (e.getError().getRetryable()) {
-                        System.err.println("retrying: " + e.getMessage());
-                        Thread.sleep(RETRY_INTERVAL);
-                    } else if (e.getError().getCode() == ErrorCode.ERROR_CODE_INVALID_ARGUMENT && !cursor.isEmpty()) {
-                        System.err.println("reading the feed from its start: " + e.getMessage());
-                        cursor = "";
-                    } else {
-                        throw e;
-                    }
-                }
-            }
-        }
-
-        /** Returns the next cursor. It is stored only after the page is handled, so a crash repeats and never skips. */
-        private String handlePage(String cursor) throws IOException {
-            EffectFeed feed = client.openEffectFeed(resourceId, cursor);
-            feed.poll(FEED_WAIT, this);
-            if (!feed.getCursor().equals(cursor)) {
-                Path temporary = Files.writeString(Path.of(cursorFile + ".tmp"), feed.getCursor());
-                Files.move(temporary, cursorFile, StandardCopyOption.ATOMIC_MOVE);
-            }
-            return feed.getCursor();
+    /** A real controller keys its state by the effect's id, so that a repeated callback changes nothing. */
+    private record Inverter(TrothClient client, String resourceId) implements EffectRunner.Device {
+        @Override
+        public Optional<String> checkEffect(Effect effect, Pledge pledge) {
+            return pledge.getProduct().isEmpty()
+                            || pledge.getProduct().equals(fetchResource(client, resourceId).getTerms().getProduct())
+                    ? Optional.empty()
+                    : Optional.of("the resource's product has changed since the pledge");
         }
 
         @Override
-        public void onEffect(Effect effect) {
-            if (hasEnded(effect.getWindow())) {
-                declineIfUnanswered(effect);
-                return;
-            }
-            Pledge pledge;
-            try {
-                pledge = fetchPledge(effect);
-            } catch (InvalidReceiptException e) {
-                System.err.println("effect " + effect.getId() + ": its pledge cannot be verified: " + e.getMessage());
-                rejectEffect(effect, "the agent cannot verify the pledge");
-                return;
-            }
-            // An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later.
-            if (pledge.getConditionLost()) {
-                return; // Its notice follows in the feed, and onNotice declines it.
-            }
-            if (!pledge.getProduct().isEmpty()
-                    && !pledge.getProduct().equals(fetchResource(client, resourceId).getTerms().getProduct())) {
-                rejectEffect(effect, "the resource's product has changed since the pledge");
-                return;
-            }
-            try {
-                sendResponse(effect.getId(), EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED, "");
-                scheduleDischarge(effect);
-            } catch (ApiException e) {
-                if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
-                    throw e;
-                }
-                // It has been declined, perhaps after an earlier run scheduled it.
-                cancelDischarge(effect.getId());
-            }
+        public void onResume(Set<String> activeIds) {
+            System.out.println("stop every discharge except " + activeIds);
+        }
+
+        @Override
+        public void onScheduled(Effect effect) {
+            System.out.printf(
+                    "effect %s: discharge %d kW from %s to %s for %s%n",
+                    effect.getId(),
+                    effect.getKw(),
+                    Instant.ofEpochMilli(effect.getWindow().getStartMillis()),
+                    Instant.ofEpochMilli(effect.getWindow().getEndMillis()),
+                    effect.getRoundId());
+        }
+
+        @Override
+        public void onStart(Effect effect) {
+            System.out.println("effect " + effect.getId() + ": start the discharge");
+        }
+
+        @Override
+        public void onStop(String effectId) {
+            System.out.println("effect " + effectId + ": cancel the discharge");
         }
 
         @Override
         public void onNotice(EffectNotice notice) {
             if (notice.getReason() == NoticeReason.NOTICE_REASON_TARGET_LOST) {
                 System.out.println("round " + notice.getRoundId() + ": only " + notice.getRemainingKw() + " kW remain");
-                return;
-            }
-            cancelDischarge(notice.getEffectId());
-            boolean conditionLost = notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST;
-            if (conditionLost && notice.getIssued() && !hasEnded(notice.getWindow())) {
-                declineEffect(notice.getEffectId(), "the pledge's condition no longer holds");
             }
         }
 
@@ -531,68 +476,6 @@ public final class BatteryAgent {
                     warning.hasAssuredKw() ? warning.getAssuredKw() : "unknown",
                     warning.getTargetKw(),
                     String.join(",", warning.getUnconfirmedOrganizationsList()));
-        }
-
-        private Pledge fetchPledge(Effect effect) {
-            return await(client.getPledge(GetPledgeRequest.newBuilder()
-                    .setRoundId(effect.getRoundId())
-                    .setName(Identifiers.getName(effect.getId()))
-                    .setWithProduct(true)
-                    .build()));
-        }
-
-        /** An earlier run may have scheduled it. The decline tells the round not to count on it. */
-        private void rejectEffect(Effect effect, String reason) {
-            cancelDischarge(effect.getId());
-            declineEffect(effect.getId(), reason);
-        }
-
-        /** Tells the round that an effect was missed. An answered one is a repeat from a lost cursor. */
-        private void declineIfUnanswered(Effect effect) {
-            EffectResponse response;
-            try {
-                response = fetchPledge(effect).getEffectResponse();
-            } catch (InvalidReceiptException e) {
-                System.err.println(
-                        "effect " + effect.getId() + ": ended, and its pledge cannot be verified: " + e.getMessage());
-                return;
-            }
-            if (response == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED) {
-                System.out.println("effect " + effect.getId() + ": missed");
-                declineEffect(effect.getId(), "the window ended before the agent saw the effect");
-            }
-        }
-
-        private void declineEffect(String effectId, String reason) {
-            sendResponse(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED, reason);
-        }
-
-        private void sendResponse(String effectId, EffectResponse response, String reason) {
-            await(client.respondToEffect(RespondToEffectRequest.newBuilder()
-                    .setEffectId(effectId)
-                    .setResponse(response)
-                    .setReason(reason)
-                    .build()));
-        }
-
-        private static boolean hasEnded(Window window) {
-            return window.getEndMillis() <= System.currentTimeMillis();
-        }
-
-        /** A real controller keys its schedule by the effect's id, so that a repeated effect changes nothing. */
-        private static void scheduleDischarge(Effect effect) {
-            System.out.printf(
-                    "effect %s: discharge %d kW from %s to %s for %s%n",
-                    effect.getId(),
-                    effect.getKw(),
-                    Instant.ofEpochMilli(effect.getWindow().getStartMillis()),
-                    Instant.ofEpochMilli(effect.getWindow().getEndMillis()),
-                    effect.getRoundId());
-        }
-
-        /** Does nothing for an effect that is not scheduled. */
-        private static void cancelDischarge(String effectId) {
-            System.out.println("effect " + effectId + ": cancel the discharge");
         }
     }
 }

@@ -12,17 +12,15 @@ import hashlib
 import itertools
 import logging
 import os
-import re
 import threading
-import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 from queue import PriorityQueue
 from typing import NamedTuple
 
-from troth import ApiError, Client, EffectFeed, Federation, RoundFeed, TrothError, VerificationError
+from troth import ApiError, Client, Device, EffectRunner, Federation, RoundFeed, TrothError
 from troth.models import Effect, EffectNotice, EffectWarning, Pledge, PledgeTerms, Resource, RoundUpdate, Window
 
 RETRY_INTERVAL_SECONDS = 1.0
@@ -36,7 +34,6 @@ PLEDGE_TIMEOUT_SECONDS = 3.0
 # The server truncates a resource's `holders` to this length.
 MAX_LISTED_HOLDERS = 1000
 MILLIS_PER_HOUR = 3_600_000
-CURSOR_PATTERN = re.compile(r"[!-~]{0,256}")
 
 logger = logging.getLogger("battery_agent")
 
@@ -234,96 +231,41 @@ class Pledger:
             return None
 
 
-class Dispatcher:
-    """Follows the effect feed, and programs the inverter."""
+class Inverter(Device):
+    """A real controller keys its state by the effect's id, so that a repeated callback changes nothing."""
 
-    def __init__(self, client: Client, resource_id: str, cursor_file: Path) -> None:
+    def __init__(self, client: Client, resource_id: str) -> None:
         self._client = client
         self._resource_name = resource_id.partition(":")[2]
-        self._cursor_file = cursor_file
-        cursor = cursor_file.read_text(errors="replace").strip() if cursor_file.exists() else ""
-        if not CURSOR_PATTERN.fullmatch(cursor):
-            logger.warning("reading the feed from its start: cursor_file=%s is corrupt", cursor_file)
-            cursor = ""
-        self._feed = EffectFeed(client, resource_id, cursor)
 
-    def run(self) -> None:
-        wait = 0.0
-        while True:
-            cursor = self._feed.cursor
-            try:
-                self._feed.poll(self._handle_effect, self._handle_notice, wait, on_warning=report_warning)
-                wait = FEED_WAIT_SECONDS
-            except ApiError as error:
-                if error.retryable:
-                    logger.warning("retrying after %s", error)
-                    time.sleep(RETRY_INTERVAL_SECONDS)
-                elif error.code == "INVALID_ARGUMENT" and cursor:
-                    logger.warning("reading the feed from its start: %s", error)
-                    self._feed.cursor = ""
-                else:
-                    raise
-            if self._feed.cursor != cursor:
-                self._store_cursor()
-
-    def _handle_effect(self, effect: Effect) -> None:
-        if has_ended(effect):
-            self._decline_if_unanswered(effect)
-            return
-        try:
-            pledge = self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2], with_product=True)
-        except VerificationError as error:
-            logger.error("effect %s: its pledge cannot be verified: %s", effect["id"], error)
-            self._reject_effect(effect, "the agent cannot verify the pledge")
-            return
-        # An acknowledgement succeeds even if the condition is lost, and the notice can be many pages later.
-        if pledge.get("condition_lost"):
-            return  # Its notice follows in the feed, and _handle_notice declines it.
+    def check_effect(self, effect: Effect, pledge: Pledge) -> str | None:
         if "product" in pledge and pledge["product"] != self._client.get_resource(self._resource_name)["product"]:
-            self._reject_effect(effect, "the resource's product has changed since the pledge")
-            return
-        try:
-            self._client.respond_to_effect(effect["id"], "ACKNOWLEDGED")
-        except ApiError as error:
-            if error.code != "INVALID_STATE":
-                raise
-            # It has been declined, perhaps after an earlier run scheduled it.
-            cancel_discharge(effect["id"])
-        else:
-            schedule_discharge(effect)
+            return "the resource's product has changed since the pledge"
+        return None
 
-    def _reject_effect(self, effect: Effect, reason: str) -> None:
-        """An earlier run may have scheduled it. The decline tells the round not to count on it."""
-        cancel_discharge(effect["id"])
-        self._client.respond_to_effect(effect["id"], "DECLINED", reason)
+    def on_resume(self, active_ids: set[str]) -> None:
+        logger.info("stop every discharge except %s", sorted(active_ids))
 
-    def _decline_if_unanswered(self, effect: Effect) -> None:
-        """Tells the round that an effect was missed. An answered one is a repeat from a lost cursor."""
-        try:
-            pledge = self._client.get_pledge(effect["round_id"], effect["id"].partition(":")[2])
-        except VerificationError as error:
-            logger.error("effect %s: ended, and its pledge cannot be verified: %s", effect["id"], error)
-            return
-        if "effect_response" not in pledge:
-            logger.warning("effect %s: missed", effect["id"])
-            self._client.respond_to_effect(effect["id"], "DECLINED", "the window ended before the agent saw the effect")
+    def on_scheduled(self, effect: Effect) -> None:
+        start, end = effect["window"]["start"], effect["window"]["end"]
+        logger.info("effect %s: discharge %d kW from %s to %s", effect["id"], effect["kw"], start, end)
 
-    def _handle_notice(self, notice: EffectNotice) -> None:
-        effect_id = notice["effect_id"]
+    def on_start(self, effect: Effect) -> None:
+        logger.info("effect %s: start the discharge", effect["id"])
+
+    def on_stop(self, effect_id: str) -> None:
+        logger.info("effect %s: cancel the discharge", effect_id)
+
+    def on_notice(self, notice: EffectNotice) -> None:
         if notice["reason"] == "TARGET_LOST":
             logger.warning("round %s: only %d kW remain", notice["round_id"], notice["remaining_kw"])
-            return
-        cancel_discharge(effect_id)
-        if notice["reason"] == "CONDITION_LOST" and notice["issued"] and not has_ended(notice):
-            self._client.respond_to_effect(effect_id, "DECLINED", "the pledge's condition no longer holds")
 
-    def _store_cursor(self) -> None:
-        temporary_file = self._cursor_file.with_name(self._cursor_file.name + ".tmp")
-        with temporary_file.open("w") as output:
-            output.write(self._feed.cursor)
-            output.flush()
-            os.fsync(output.fileno())
-        temporary_file.replace(self._cursor_file)
+    def on_warning(self, warning: EffectWarning) -> None:
+        """Tells the plant's operator. The discharge stays scheduled: other plants count on it until it is declined."""
+        assured_kw = warning.get("assured_kw", "unknown")
+        unconfirmed = ",".join(warning["unconfirmed_organizations"])
+        details = f"assured_kw={assured_kw} target_kw={warning['target_kw']} unconfirmed={unconfirmed}"
+        logger.warning("warning for %s: %s, %s", warning["effect_id"], warning["reason"], details)
 
 
 def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
@@ -374,36 +316,14 @@ def compute_overlap(*windows: Window) -> timedelta:
     return max(end - start, timedelta())
 
 
-def has_ended(entry: Effect | EffectNotice) -> bool:
-    return datetime.fromisoformat(entry["window"]["end"]) <= datetime.now(UTC)
-
-
-def report_warning(warning: EffectWarning) -> None:
-    """Tells the plant's operator. The discharge stays scheduled: other plants count on it until it is declined."""
-    assured_kw = warning.get("assured_kw", "unknown")
-    unconfirmed = ",".join(warning["unconfirmed_organizations"])
-    details = f"assured_kw={assured_kw} target_kw={warning['target_kw']} unconfirmed={unconfirmed}"
-    logger.warning("warning for %s: %s, %s", warning["effect_id"], warning["reason"], details)
-
-
-def schedule_discharge(effect: Effect) -> None:
-    """Programs the inverter. It must be idempotent on `effect["id"]`, because a restart can repeat an effect."""
-    window = effect["window"]
-    logger.info("effect %s: discharge %d kW from %s to %s", effect["id"], effect["kw"], window["start"], window["end"])
-
-
-def cancel_discharge(effect_id: str) -> None:
-    """Does nothing for an effect that is not scheduled."""
-    logger.info("effect %s: cancel the discharge", effect_id)
-
-
 def run_agent(client: Client, pledge_client: Client, resource_id: str, cursor_file: Path) -> None:
     stopped = threading.Event()
     resource = client.get_resource(resource_id.partition(":")[2])
     pledger = Pledger(pledge_client, resource, stopped, Path(f"{cursor_file}.withdrawals"))
     threading.Thread(target=pledger.run, daemon=True).start()
     try:
-        Dispatcher(client, resource_id, cursor_file).run()
+        instance = os.environ.get("TROTH_INSTANCE", "")
+        EffectRunner(client, resource_id, cursor_file, Inverter(client, resource_id), instance).run()
     finally:
         stopped.set()
 

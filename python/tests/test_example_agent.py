@@ -50,13 +50,14 @@ def create_page(cursor: str, *entries: dict[str, Any]) -> dict[str, Any]:
 class ExampleAgentTest(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(mock.patch.object(agent, "logger", mock.create_autospec(logging.Logger, instance=True)))
+        self.runner_logger = self.enterContext(mock.patch("troth.runner.logger"))
         self.cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
         self.actions: list[str] = []
         self.enterContext(
             mock.patch.multiple(
-                agent,
-                schedule_discharge=lambda effect: self.actions.append(f"schedule {effect['id']}"),
-                cancel_discharge=lambda effect_id: self.actions.append(f"cancel {effect_id}"),
+                agent.Inverter,
+                on_scheduled=lambda _, effect: self.actions.append(f"schedule {effect['id']}"),
+                on_stop=lambda _, effect_id: self.actions.append(f"cancel {effect_id}"),
             )
         )
         self.client = mock.create_autospec(Client, instance=True)
@@ -259,7 +260,7 @@ class ExampleAgentTest(unittest.TestCase):
         self.client.get_pledge.side_effect = [VerificationError("unknown home"), {}]
         self.run_agent([create_page("1", create_effect("old", ENDED_WINDOW), create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
-        self.assertIn("own:old", agent.logger.error.call_args.args)
+        self.assertIn("own:old", self.runner_logger.error.call_args.args)
 
     def test_declines_unverifiable_effect(self) -> None:
         self.client.get_pledge.side_effect = VerificationError("unknown home")
@@ -299,8 +300,9 @@ class ExampleAgentTest(unittest.TestCase):
     def test_keeps_cursor_at_replica_that_refuses_include_warnings(self) -> None:
         self.cursor_file.write_text("1")
         refusal = ApiError("INVALID_ARGUMENT", "unknown parameter", retryable=False)
-        self.run_agent([refusal, create_page("2"), END_OF_SCRIPT])
-        calls = [(call.args[1], call.kwargs["include_warnings"]) for call in self.client.list_effects.call_args_list]
+        self.run_agent([create_page("1"), refusal, create_page("2"), END_OF_SCRIPT])
+        polls = self.client.list_effects.call_args_list[1:]  # The first call lists the active effects.
+        calls = [(call.args[1], call.kwargs["include_warnings"]) for call in polls]
         self.assertEqual(calls, [("1", True), ("1", False), ("2", True)])
 
     def test_acts_on_each_kind_of_notice(self) -> None:

@@ -5,11 +5,14 @@ from .errors import ApiError, TrothError, UnknownResultError, VerificationError
 from .federation import Federation
 from .feed import EffectFeed, RoundFeed
 from .receipts import verify_outcome, verify_pledge
+from .runner import Device, EffectRunner
 
 __all__ = [
     "ApiError",
     "Client",
+    "Device",
     "EffectFeed",
+    "EffectRunner",
     "Federation",
     "RoundFeed",
     "TrothError",

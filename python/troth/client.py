@@ -14,6 +14,7 @@ from ._transport import Request, Transport
 from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
 from .models import (
+    DeclineResult,
     EffectPage,
     EffectResponse,
     Pledge,
@@ -26,6 +27,7 @@ from .models import (
     RoundTerms,
     RoundUpdatePage,
     Token,
+    Window,
 )
 from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge, verify_refusal
 
@@ -209,19 +211,37 @@ class Client:
         return self._verify_pledge(round_id, name, response)
 
     def list_effects(
-        self, resource: str = "", after: str = "", wait: float = 0, *, include_warnings: bool = False
+        self,
+        resource: str = "",
+        after: str = "",
+        wait: float = 0,
+        *,
+        include_warnings: bool = False,
+        active: bool = False,
     ) -> EffectPage:
         """Returns one page of the feed. Apply its effects, then its notices, then its warnings."""
-        flag = "true" if include_warnings else ""
-        target = _build_target("effects", resource=resource, after=after, include_warnings=flag)
+        flags = {"include_warnings": "true" if include_warnings else "", "active": "true" if active else ""}
+        target = _build_target("effects", resource=resource, after=after, **flags)
         return cast(EffectPage, {"notices": [], **self._send_request(Request("GET", target, "effects"), wait)})
 
-    def respond_to_effect(self, effect_id: str, response: EffectResponse, reason: str = "") -> None:
+    def respond_to_effect(self, effect_id: str, response: EffectResponse, reason: str = "", instance: str = "") -> None:
         """`effect_id` is the pledge's id. A pledge can be declined from its round's deadline on."""
-        body = {"response": response, "reason": reason}
+        body = {"response": response, "reason": reason, **({"instance": instance} if instance else {})}
         pledge = self._send_request(Request("PUT", _build_target("effects", effect_id, "response"), "id", body))
         with _report_failure_as_unknown():
             require_equal(pledge, {"id": effect_id})
+
+    def report_delivery(self, effect_id: str, delivered_kwh: int, if_version: int = 0) -> int:
+        """Returns the `delivery_version`, which a correction passes as `if_version`."""
+        body = {"delivered_kwh": delivered_kwh, "if_version": if_version}
+        request = Request("PUT", _build_target("effects", effect_id, "delivery"), "delivery_version", body)
+        return int(self._send_request(request)["delivery_version"])
+
+    def decline_resource(self, name: str, window: Window, reason: str = "") -> DeclineResult:
+        """Declines or withdraws everything in `window`. Repeat it while the result has `failures` or `has_more`."""
+        body = {"window": window, "reason": reason}
+        request = Request("POST", _build_target("resources", name, "decline"), "declined", body)
+        return cast(DeclineResult, self._send_request(request))
 
     def _await_home_answer(self, request: Request, is_pending: Callable[[Pledge], bool]) -> Pledge:
         """Repeats the request while the home has not answered. The server holds each attempt for 5 s."""

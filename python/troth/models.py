@@ -157,6 +157,9 @@ class Pledge(PledgeTerms, total=False):
     other_product: bool
     called: bool
     stand_down_at: str
+    delivered_kwh: int
+    delivery_version: int
+    instance: str
     decline_cause: DeclineCause
     decline_reason: str
     late: bool
@@ -214,6 +217,8 @@ class Round(RoundTerms, total=False):
     stand_down_unconfirmed: list[str]
     available_standby_kw: int
     called_kw: int
+    delivered_kwh: int
+    delivery_count: int
     opened_by: str
     cancelled_by: str
     smallest_selection_kw: int
@@ -258,6 +263,19 @@ class Effect(TypedDict):
     kw: int
     window: Window
     late: bool
+    price_per_mwh: NotRequired[int]
+
+
+class DeclineFailure(TypedDict):
+    pledge_id: str
+    error: dict[str, object]
+
+
+class DeclineResult(TypedDict):
+    declined: list[str]
+    withdrawn: list[str]
+    failures: list[DeclineFailure]
+    has_more: NotRequired[bool]
 
 
 class EffectNotice(TypedDict):

@@ -159,6 +159,18 @@ final class EscrowModel {
                 }
             }
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
+            case DELIVERY_REPORTED -> {
+                if (!pledge.effectIssued || block.getTimeMillis() < pledge.window.getStartMillis()) {
+                    violations.add(
+                            EFFECTS_MATCH_OUTCOME, "%s reported a delivery before its effect began", getId(name));
+                }
+            }
+            case EFFECT_CLAIMED -> {
+                if (pledge.effectClaimed || !pledge.effectIssued || pledge.isCancelled()) {
+                    violations.add(EXACTLY_ONCE, "%s was claimed twice, or without an effect in force", getId(name));
+                }
+                pledge.effectClaimed = true;
+            }
             case CONDITION_LOST -> effects.applyConditionLost(pledge, block);
             case EFFECT_RESPONDED -> {
                 Participation round = participations.get(pledge.roundId);

@@ -4,6 +4,8 @@ import static dev.troth.checker.Check.EFFECTS_MATCH_OUTCOME;
 import static dev.troth.checker.Check.EXACTLY_ONCE;
 import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.WARNINGS;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 
 import dev.troth.checker.history.Observation;
 import dev.troth.proto.Effect;
@@ -13,6 +15,7 @@ import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
+import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,11 +104,15 @@ final class FeedChecker {
 
     private void checkEffect(Effect effect, Set<String> effectIds, Map<LocalPledge, Set<NoticeReason>> notices) {
         LocalPledge local = federation.findLocalPledge(effect.getPledgeId());
+        Participation round =
+                federation.findParticipation(Identifiers.getOrganizationId(effect.getPledgeId()), effect.getRoundId());
+        boolean hasPrice = round != null && round.version.includesVersion4();
         if (!effectIds.add(effect.getId())) {
             violations.add(EXACTLY_ONCE, "the feed delivered effect %s twice", effect.getId());
         } else if (local == null
                 || !local.effectIssued
                 || local.effectLate != effect.getLate()
+                || effect.getPricePerMwh() != (hasPrice ? local.pricePerMwh : 0)
                 || !effect.getId().equals(effect.getPledgeId())
                 || !local.isCommittedAs(
                         effect.getRoundId(), effect.getResource(), effect.getKw(), effect.getWindow())) {

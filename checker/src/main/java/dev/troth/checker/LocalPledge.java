@@ -27,6 +27,7 @@ final class LocalPledge {
     final long kw;
     final boolean shared;
     final long fingerprint;
+    final long pricePerMwh;
     final long recordedAtMillis;
 
     PledgeStatus status = PledgeStatus.PLEDGE_STATUS_PENDING;
@@ -59,6 +60,7 @@ final class LocalPledge {
     long committedKw;
     boolean deferred;
     boolean effectIssued;
+    boolean effectClaimed;
     long effectHeight;
     long effectMillis;
     boolean effectLate;
@@ -92,6 +94,7 @@ final class LocalPledge {
         this.resource = resource;
         this.window = window;
         this.kw = terms.getKw();
+        this.pricePerMwh = terms.getPricePerMwh();
         this.shared = Terms.isShared(terms);
         this.fingerprint = Terms.getFingerprint(terms);
         this.recordedAtMillis = recordedAtMillis;

@@ -256,6 +256,7 @@ final class MessageChecker {
                     EFFECT_REPORT,
                     CONFIRMED,
                     ACTIVATED,
+                    DELIVERY_REPORT,
                     STAND_DOWN_CONFIRMED -> true;
             default -> false;
         };

@@ -25,6 +25,7 @@ record RulesVersion(int number) {
                     STANDBY_RELEASED,
                     STOOD_DOWN,
                     STAND_DOWN_CONFIRMED,
+                    DELIVERY_REPORTED,
                     ACKNOWLEDGEMENT_OVERDUE,
                     ACKNOWLEDGEMENT_TIMED_OUT -> includesVersion4();
             default -> true;

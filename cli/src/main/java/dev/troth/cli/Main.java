@@ -21,7 +21,9 @@ import dev.troth.cli.round.CancelCommand;
 import dev.troth.cli.round.EffectsCommand;
 import dev.troth.cli.round.EndCommand;
 import dev.troth.cli.round.OpenCommand;
+import dev.troth.cli.round.OutageCommand;
 import dev.troth.cli.round.PledgeCommand;
+import dev.troth.cli.round.ReportCommand;
 import dev.troth.cli.round.RespondCommand;
 import dev.troth.cli.round.RoundsCommand;
 import dev.troth.cli.round.ShowCommand;
@@ -77,6 +79,8 @@ public final class Main {
             UpdatesCommand.class,
             EffectsCommand.class,
             RespondCommand.class,
+            ReportCommand.class,
+            OutageCommand.class,
             OpenAdrCommand.class,
             TokenCommand.class,
             AuditCommand.class,

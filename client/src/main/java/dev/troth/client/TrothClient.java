@@ -7,6 +7,8 @@ import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.DeclineResourceRequest;
+import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
@@ -37,6 +39,8 @@ import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ReportDeliveryRequest;
+import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
@@ -292,6 +296,16 @@ public final class TrothClient implements AutoCloseable {
     public CompletableFuture<Pledge> respondToEffect(RespondToEffectRequest request) {
         return write(TrothGrpc.getRespondToEffectMethod(), request, FinalRefusals.NONE)
                 .thenCompose(pledge -> reportFailureAsUnknown(verifyEffectResponse(request, pledge)));
+    }
+
+    /** A correction needs the previous {@code delivery_version} as {@code if_version}. */
+    public CompletableFuture<ReportDeliveryResponse> reportDelivery(ReportDeliveryRequest request) {
+        return write(TrothGrpc.getReportDeliveryMethod(), request, FinalRefusals.NONE);
+    }
+
+    /** Declines or withdraws everything that a resource has in a window. Repeat it while the response has failures or {@code has_more}. */
+    public CompletableFuture<DeclineResourceResponse> declineResource(DeclineResourceRequest request) {
+        return write(TrothGrpc.getDeclineResourceMethod(), request, FinalRefusals.NONE);
     }
 
     /** Generates the secret here unless the request has one, so that every attempt registers the same token. */

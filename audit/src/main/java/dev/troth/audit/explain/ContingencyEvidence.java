@@ -55,6 +55,9 @@ final class ContingencyEvidence {
                                 number,
                                 DISPOSITION_SURPLUS,
                                 "it was released uncalled at " + Times.formatTime(timeMillis)));
+            case DELIVERY_REPORTED ->
+                accepted.get(event.getDeliveryReported().getNumber() - 1)
+                        .setDeliveredKwh(event.getDeliveryReported().getDeliveredKwh());
             case STOOD_DOWN ->
                 explanation
                         .setStandDown(event.getStoodDown())

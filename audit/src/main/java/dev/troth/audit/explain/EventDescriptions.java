@@ -158,6 +158,9 @@ public final class EventDescriptions {
             case ACKNOWLEDGEMENT_TIMED_OUT ->
                 "cancelled the unacknowledged effects of "
                         + listPledges(event.getAcknowledgementTimedOut().getNumbersList());
+            case DELIVERY_REPORTED ->
+                "reported that " + getPledgeId.apply(event.getDeliveryReported().getNumber()) + " delivered "
+                        + event.getDeliveryReported().getDeliveredKwh() + " kWh";
             case STOOD_DOWN -> describeStandDown(event.getStoodDown());
             case STAND_DOWN_CONFIRMED ->
                 "confirmed the stand-down at "

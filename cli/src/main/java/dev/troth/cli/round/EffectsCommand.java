@@ -48,6 +48,9 @@ public final class EffectsCommand extends ClientCommand {
     @Option(names = "--follow", description = "Keep waiting for new effects.")
     boolean follow;
 
+    @Option(names = "--active", description = "Only the effects that are still to be delivered.")
+    boolean active;
+
     @Option(names = "--include-warnings", description = "With --json, also print warnings. Text always has them.")
     boolean includeWarnings;
 
@@ -67,7 +70,8 @@ public final class EffectsCommand extends ClientCommand {
     private void printFeed(TrothClient client, ResumeHint hint) {
         var request = ListEffectsRequest.newBuilder()
                 .setResource(resource == null ? "" : resolveId(resource))
-                .setIncludeWarnings(includeWarnings || !json)
+                .setActive(active)
+                .setIncludeWarnings(includeWarnings || !(json || active))
                 .setWaitMillis(follow ? FOLLOW_WAIT.toMillis() : 0);
         String nextCursor = cursor;
         do {
@@ -134,13 +138,14 @@ public final class EffectsCommand extends ClientCommand {
     }
 
     private static String describe(Effect effect) {
-        return Text.sanitize("%s: %s delivers %s during %s for %s%s"
+        return Text.sanitize("%s: %s delivers %s during %s for %s%s%s"
                 .formatted(
                         effect.getId(),
                         effect.getResource(),
                         formatPower(effect.getKw()),
                         Text.formatWindow(effect.getWindow()),
                         effect.getRoundId(),
+                        effect.getPricePerMwh() == 0 ? "" : " at " + effect.getPricePerMwh() + " per MWh",
                         effect.getLate() ? " (late)" : ""));
     }
 }

@@ -109,6 +109,10 @@ public final class RoundText {
             out.println("Standby: " + formatPower(round.getCalledKw()) + " called, "
                     + formatPower(round.getAvailableStandbyKw()) + " available");
         }
+        if (round.getDeliveryCount() > 0) {
+            out.println("Delivered: " + round.getDeliveredKwh() + " kWh; pledges with a report: "
+                    + round.getDeliveryCount());
+        }
         if (round.hasAssuredKw()) {
             out.println(formatAssured(round));
         }
@@ -162,6 +166,7 @@ public final class RoundText {
                         pledge.getLate() ? "effect late" : "",
                         pledge.getReason(),
                         formatEnum(pledge.getEffectResponse()),
+                        pledge.hasDeliveredKwh() ? "delivered " + pledge.getDeliveredKwh() + " kWh" : "",
                         formatEnum(pledge.getDeclineCause()),
                         pledge.getDeclineReason())
                 .filter(detail -> !detail.isEmpty())

@@ -3,6 +3,7 @@ package dev.troth.cli.api;
 import static dev.troth.cli.api.SharedCluster.HOME;
 import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.client.TrothClient;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +203,36 @@ class ExampleAgentTest {
         }
     }
 
+    @Test
+    void claimsAnEffectAndStartsItAgainAfterARestart(@TempDir Path directory) throws Exception {
+        Path cursorFile = directory.resolve("cursor");
+        // The later runs resume at the cursor, which has passed the effect.
+        for (String language : List.of("python", "java", "python")) {
+            Process agent =
+                    startAgent(cluster.getFederationFile(), language, RESOURCE_ID, adminToken, cursorFile, "first");
+            try {
+                assertThat(agent.inputReader()
+                                .lines()
+                                .anyMatch(line -> line.endsWith("replay-current: start the discharge")))
+                        .as(language)
+                        .isTrue();
+                while (!Files.exists(cursorFile) && agent.isAlive()) {
+                    Thread.sleep(20);
+                }
+            } finally {
+                agent.destroyForcibly().waitFor();
+            }
+        }
+        try (TrothClient client = createAdminClient()) {
+            assertThatThrownBy(() -> await(client.respondToEffect(RespondToEffectRequest.newBuilder()
+                            .setEffectId(HOME + ":replay-current")
+                            .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                            .setInstance("second")
+                            .build())))
+                    .hasMessageContaining("is claimed by instance=first");
+        }
+    }
+
     /** With an {@code expectedKw} of 0, it awaits no pledge. {@link #startAgent}'s timeout bounds the wait. */
     private static void awaitOnlyPledge(TrothClient client, Process agent, String resourceName, long expectedKw)
             throws InterruptedException {
@@ -256,6 +288,12 @@ class ExampleAgentTest {
 
     static Process startAgent(Path federationFile, String language, String resourceId, String token, Path cursorFile)
             throws IOException {
+        return startAgent(federationFile, language, resourceId, token, cursorFile, "");
+    }
+
+    private static Process startAgent(
+            Path federationFile, String language, String resourceId, String token, Path cursorFile, String instance)
+            throws IOException {
         List<String> command = new ArrayList<>(
                 language.equals("python")
                         ? List.of(PythonClientTest.findInterpreter(), "-B", "../examples/python/battery_agent.py")
@@ -267,6 +305,7 @@ class ExampleAgentTest {
         command.addAll(List.of(federationFile.toString(), resourceId, cursorFile.toString()));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("TROTH_TOKEN", token);
+        builder.environment().put("TROTH_INSTANCE", instance);
         builder.environment().put("PYTHONPATH", "../python");
         Process agent = builder.start();
         // Ends a blocked read if the agent prints too few lines.

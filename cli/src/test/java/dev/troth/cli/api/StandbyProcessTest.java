@@ -54,7 +54,17 @@ class StandbyProcessTest {
                 waitForRound(home, "available_standby_kw", 700_000);
                 commands.succeed("respond org-01:hydro acknowledge");
 
-                commands.succeed("respond org-02:smelter decline --reason potline-tripped");
+                commands.succeed("open org-01:later --target 1MW --deadline +2h --window +2h/1h");
+                commands.succeed("pledge org-01:later org-02:later --resource org-02:smelter --power 1MW");
+                assertThat(commands.succeed("outage org-02:smelter --window +4h/1h"))
+                        .doesNotContain("org-02:");
+                assertThat(commands.succeed("outage org-02:smelter --window +0s/4h --reason potline-tripped"))
+                        .contains("org-02:smelter is DECLINED", "org-02:later is WITHDRAWN");
+                assertThat(commands.succeed("effects --active --organization org-02")
+                                .lines())
+                        .singleElement()
+                        .asString()
+                        .startsWith("org-02:battery");
                 waitForRound(home, "called_kw", 450_000);
                 commands.succeed("respond org-01:peaker acknowledge");
                 assertThat(commands.succeed("show org-01:r"))
@@ -71,6 +81,18 @@ class StandbyProcessTest {
                     .contains("STAND-DOWN", "not confirmed by org-02");
             assertThat(home.get("/v1/effects").json().get("notices").findValuesAsText("cause"))
                     .containsExactly("STAND_DOWN", "STAND_DOWN", "STAND_DOWN");
+            assertThat(commands.succeed("effects --active --organization org-01"))
+                    .isEmpty();
+            assertThat(commands.succeed("effects --resource org-01:peaker")).contains("at 90 per MWh");
+            commands.succeed("report org-01:hydro --kwh 0");
+            commands.succeed("report org-01:peaker --kwh 90");
+            assertThat(commands.succeed("report org-01:peaker --kwh 90")).contains("(version 1)");
+            commands.succeed("report org-01:peaker --kwh 70 --if-version 1");
+            assertThat(commands.run("report org-01:peaker --kwh 90").err())
+                    .contains("has delivery_version=2, but if_version=0");
+            assertThat(commands.succeed("show org-01:r"))
+                    .contains("Delivered: 70 kWh; pledges with a report: 2", "delivered 0 kWh");
+
             Path bundle = cluster.getDirectory().resolve("r.bundle");
             commands.succeed("audit export org-01:r --output " + bundle);
             assertThat(commands.succeed("audit explain " + bundle))
@@ -78,6 +100,7 @@ class StandbyProcessTest {
                             "called 450000 kW from standby: org-01:peaker",
                             "stopped counting on the unacknowledged effects of org-02:battery",
                             "ended the round",
+                            "reported that org-01:peaker delivered 70 kWh",
                             "potline-tripped");
         }
     }

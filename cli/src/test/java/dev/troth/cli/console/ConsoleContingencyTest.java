@@ -2,7 +2,8 @@ package dev.troth.cli.console;
 
 import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.cli.CommandRunner;
-import dev.troth.proto.EffectResponse;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -16,7 +17,7 @@ class ConsoleContingencyTest extends ConsoleScenario {
             new CommandRunner(cluster.getDirectory())
                     .succeed(
                             "open " + roundId
-                                    + " --target 40MW --max 50MW --standby 40MW --deadline +5s --window +1h/1h --acknowledge-within 15m");
+                                    + " --target 40MW --max 50MW --standby 40MW --deadline +5s --window +5s/1h --acknowledge-within 15m");
             submitPledge(home, roundId, "smelter", "{'resource': 'org-01:smelter', 'kw': 40000}");
             submitPledge(
                     participant,
@@ -28,9 +29,19 @@ class ConsoleContingencyTest extends ConsoleScenario {
         browser.waitForText("#standby", "Standby 40 MW 0 MW called");
         browser.waitForText("#pledges tbody", "Standby Held, and called if the round falls short");
 
-        respondToEffect(home, "org-01:smelter", EffectResponse.EFFECT_RESPONSE_DECLINED);
+        browser.setFragment("#/resources/smelter");
+        browser.clickControl("Report an outage…");
+        browser.waitForElementCount("[name=reason]:focus", 1);
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        browser.pressKeys(
+                "trip", Keys.TAB, today.minusDays(1) + " 12:00", Keys.TAB, today.plusDays(2) + " 12:00", Keys.ENTER);
+        browser.waitForText("main", "Declined org-01:smelter. Withdrew nothing.");
+        browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#pledges tbody", "Called from standby");
         browser.waitForText("#committed", "meets the target");
+        new CommandRunner(cluster.getDirectory()).succeed("report org-02:peaker --kwh 700");
+        browser.waitForText("main", "Reported as delivered 700 kWh");
+        browser.waitForText("#pledges tbody", "700 kWh");
         browser.clickControl("End round…");
         browser.waitForElementCount("[name=reason]:focus", 1);
         browser.pressKeys("line 7 is back", Keys.ENTER);

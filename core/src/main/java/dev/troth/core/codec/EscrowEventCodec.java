@@ -7,6 +7,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.ConditionLost;
+import dev.troth.proto.DeliveryReported;
 import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
@@ -70,6 +71,10 @@ public final class EscrowEventCodec {
                 output.writeMessage(EscrowEvent.LOCK_CHANGED_FIELD_NUMBER, body);
             case PledgeEvent.Responded(EffectResponded body) ->
                 output.writeMessage(EscrowEvent.EFFECT_RESPONDED_FIELD_NUMBER, body);
+            case PledgeEvent.Delivered(DeliveryReported body) ->
+                output.writeMessage(EscrowEvent.DELIVERY_REPORTED_FIELD_NUMBER, body);
+            case PledgeEvent.Claimed(String instance) ->
+                output.writeString(EscrowEvent.EFFECT_CLAIMED_FIELD_NUMBER, instance);
             case PledgeEvent.ConditionInvalidated _ ->
                 output.writeMessage(EscrowEvent.CONDITION_LOST_FIELD_NUMBER, ConditionLost.getDefaultInstance());
             case PledgeEvent.Noticed(NoticeIssued body) ->
@@ -97,6 +102,8 @@ public final class EscrowEventCodec {
             case WITHDRAW_ANSWERED -> new PledgeEvent.WithdrawalAnswered(event.getWithdrawAnswered());
             case LOCK_CHANGED -> new PledgeEvent.LockStateChanged(event.getLockChanged());
             case EFFECT_RESPONDED -> new PledgeEvent.Responded(event.getEffectResponded());
+            case DELIVERY_REPORTED -> new PledgeEvent.Delivered(event.getDeliveryReported());
+            case EFFECT_CLAIMED -> new PledgeEvent.Claimed(event.getEffectClaimed());
             case CONDITION_LOST -> new PledgeEvent.ConditionInvalidated();
             case NOTICE_ISSUED -> new PledgeEvent.Noticed(event.getNoticeIssued());
             default -> null;

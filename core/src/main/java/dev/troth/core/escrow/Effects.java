@@ -244,7 +244,7 @@ final class Effects {
                         .build()));
     }
 
-    private void addEvent(OwnPledge pledge, PledgeEvent event) {
+    void addEvent(OwnPledge pledge, PledgeEvent event) {
         changes.add(new PledgeChange(pledge, event));
     }
 }

@@ -332,7 +332,13 @@ final class EscrowRecorder {
     private void addEffect(Participation round, OwnPledge pledge, long kw, boolean late) {
         output.effects()
                 .add(new IssuedEffect(
-                        round.getId(), pledge.getResourceId(), pledge.getName(), kw, round.getWindow(), late));
+                        round.getId(),
+                        pledge.getResourceId(),
+                        pledge.getName(),
+                        kw,
+                        round.getWindow(),
+                        late,
+                        round.getRules().has(Feature.CONTINGENCIES) ? pledge.readPricePerMwh() : 0));
     }
 
     private void recordReport(Grant grant, GrantReport report) {

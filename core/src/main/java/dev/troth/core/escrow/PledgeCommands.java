@@ -27,6 +27,7 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeRefused;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -196,6 +197,20 @@ final class PledgeCommands {
                         getRound(pledge.getRound().getId()),
                         pledge,
                         block);
+    }
+
+    CommandDecision decideDelivery(
+            Caller caller, ReportDeliveryRequest request, Map<String, PledgeNameRow> storedNames, BlockContext block) {
+        String name = Identifiers.getName(request.getEffectId());
+        OwnPledge pledge = findPledge(name, storedNames);
+        if (isHiddenFrom(caller, name, storedNames, block)
+                || (pledge != null && !resources.getOwner(pledge).isOperatedBy(caller))) {
+            return denyPermission(caller, "report the delivery of effect " + request.getEffectId());
+        }
+        return pledge == null || !pledge.isEffectIssued()
+                ? refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued")
+                : DeliveryReports.decideReport(
+                        caller, request, getRound(pledge.getRound().getId()), pledge, block);
     }
 
     /** Returns whether {@code caller} is an agent, and {@code name} is bound to a pledge on another agent's resource. */

@@ -56,6 +56,14 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
     }
 
     @Override
+    public boolean isInForce(long nowMillis) {
+        return isEffectIssued()
+                && !isDeclined()
+                && !hasLostCondition()
+                && (standDownAtMillis == 0 || nowMillis < standDownAtMillis);
+    }
+
+    @Override
     public boolean hasStoredTerms() {
         return page.isReleased() && hasOptions();
     }
@@ -83,7 +91,11 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setCalled(details.getDispositionDetail().getCalled())
                 .setDeclineCause(details.getDeclineCause())
                 .setDeclineReason(details.getDeclineReason())
+                .setInstance(details.getInstance())
                 .setOtherProduct(isSet(PledgeField.OTHER_PRODUCT));
+        if (details.getDeliveryVersion() > 0) {
+            view.setDeliveredKwh(details.getDeliveredKwh()).setDeliveryVersion(details.getDeliveryVersion());
+        }
         if (!details.hasRefusal()) {
             return view.build();
         }

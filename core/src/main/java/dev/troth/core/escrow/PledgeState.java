@@ -4,6 +4,8 @@ import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.codec.PledgeTermsCodec;
 import dev.troth.core.escrow.page.PledgeField;
@@ -17,6 +19,8 @@ import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Reads one pledge of a page, and the facts that derive from its fields. */
 abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
@@ -49,6 +53,25 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
                 .setKw(getKw())
                 .setEscrow(getEscrow())
                 .build();
+    }
+
+    /** Skips the condition, which {@link #getTerms} would parse for each effect of an outcome. */
+    final long readPricePerMwh() {
+        if (!hasOptions()) {
+            return 0;
+        }
+        CodedInputStream input = page.getOptions(slot).newCodedInput();
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == PledgeTerms.PRICE_PER_MWH_FIELD_NUMBER) {
+                    return input.readSInt64();
+                }
+                input.skipField(tag);
+            }
+            return 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException("the options of pledge " + getId() + " are corrupt", e);
+        }
     }
 
     /** Returns whether the terms have more than a resource, an amount and an escrow class. */

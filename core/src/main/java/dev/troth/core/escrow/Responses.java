@@ -42,8 +42,18 @@ final class Responses {
         if (!resource.isOperatedBy(caller) && !(isAnnouncedDecline && caller.getRole() == ROLE_OPERATOR)) {
             return denyPermission(caller, "respond to effect " + request.getEffectId());
         }
+        String claimant = pledge.getDetails().getInstance();
+        boolean isClaim =
+                !request.getInstance().isEmpty() && !request.getInstance().equals(claimant);
+        if (isClaim && !claimant.isEmpty()) {
+            return refuse(
+                    ERROR_CODE_INVALID_STATE,
+                    "effect_id=" + request.getEffectId() + " is claimed by instance=" + claimant);
+        }
         if (pledge.getEffectResponse() == request.getResponse()) {
-            return reply(pledge.toView());
+            return isClaim
+                    ? changePledge(round, pledge, new PledgeEvent.Claimed(request.getInstance()))
+                    : reply(pledge.toView());
         }
         if (pledge.isDeclined() || pledge.isExpired()) {
             return refuse(
@@ -59,6 +69,9 @@ final class Responses {
         if (pledge.isCommitted()) {
             Effects effects = new Effects(round, round.getRemainingKw());
             effects.addResponse(pledge, response, block);
+            if (isClaim) {
+                effects.addEvent(pledge, new PledgeEvent.Claimed(request.getInstance()));
+            }
             return new CommandDecision.ChangePledge(round, effects.getChanges());
         }
         if (pledge.isStandby()) {

@@ -120,6 +120,9 @@ final class RetiredRowBudget {
         if (command.hasWithdrawPledge()) {
             return command.getWithdrawPledge().getName();
         }
+        if (command.hasReportDelivery()) {
+            return Identifiers.getName(command.getReportDelivery().getEffectId());
+        }
         String pledgeId = command.hasRespondToEffect()
                 ? command.getRespondToEffect().getEffectId()
                 : command.getSubmitPledge().getTerms().getReplaces();

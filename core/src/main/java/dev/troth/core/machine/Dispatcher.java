@@ -231,6 +231,8 @@ final class Dispatcher {
                                 command.getSubmitPledge().getTerms()));
             case WITHDRAW_PLEDGE ->
                 actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
+            case REPORT_DELIVERY ->
+                actors.escrow.reportDelivery(caller, command.getReportDelivery(), input.storedNames);
             case RESPOND_TO_EFFECT ->
                 actors.escrow.respondToEffect(caller, command.getRespondToEffect(), input.storedNames);
             case PUT_RESOURCE ->

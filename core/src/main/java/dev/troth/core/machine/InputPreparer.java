@@ -93,6 +93,7 @@ final class InputPreparer {
                     CONFIRMED,
                     ACTIVATED,
                     GRANT_REPORTS,
+                    DELIVERY_REPORT,
                     STAND_DOWN_CONFIRMED -> true;
             case ANNOUNCE,
                     PLEDGE_ANSWER,
@@ -209,6 +210,8 @@ final class InputPreparer {
                 }
             }
             case WITHDRAW_PLEDGE -> pledgeNames.add(command.getWithdrawPledge().getName());
+            case REPORT_DELIVERY ->
+                pledgeNames.add(Identifiers.getName(command.getReportDelivery().getEffectId()));
             case RESPOND_TO_EFFECT ->
                 pledgeNames.add(Identifiers.getName(command.getRespondToEffect().getEffectId()));
             case OPEN_ROUND ->

@@ -17,9 +17,11 @@ import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Round;
+import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +153,11 @@ final class Queries implements StateQueries {
     @Override
     public @Nullable PledgeView getPledge(String name) {
         return machine.getActors().escrow.peekPledge(name);
+    }
+
+    @Override
+    public Map<String, String> listUnissuedPledges(String resourceId, Window window) {
+        return machine.getActors().escrow.listUnissuedPledges(resourceId, window);
     }
 
     @Override

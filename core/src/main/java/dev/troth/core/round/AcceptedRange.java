@@ -62,7 +62,7 @@ public final class AcceptedRange implements PledgeRange {
     private Pledge describePledge(PledgeChunk chunk, int index, Offer offer) {
         AcceptedPledgeState state = chunk.getState(index % CAPACITY);
         String ownerId = audience.getOrganizationId(chunk.getOwnerIndex(index % CAPACITY));
-        return Pledge.newBuilder()
+        Pledge.Builder view = Pledge.newBuilder()
                 .setId(Identifiers.join(ownerId, offer.getName()))
                 .setRoundId(roundId)
                 .setStatus(state.getWithdrawn() ? PLEDGE_STATUS_WITHDRAWN : PLEDGE_STATUS_ACCEPTED)
@@ -79,7 +79,7 @@ public final class AcceptedRange implements PledgeRange {
                 .setCalled(state.getDetail().getCalled())
                 .setDeclineCause(state.getDeclineCause())
                 .setDeclineReason(state.getDeclineReason())
-                .setOtherProduct(!chunk.hasFlag(index % CAPACITY, PledgeChunk.COUNTED))
-                .build();
+                .setOtherProduct(!chunk.hasFlag(index % CAPACITY, PledgeChunk.COUNTED));
+        return (state.hasDeliveredKwh() ? view.setDeliveredKwh(state.getDeliveredKwh()) : view).build();
     }
 }

@@ -23,6 +23,8 @@ public final class RoundViews {
                 .setOpenedBy(round.getOpenerSubject())
                 .setCancelledBy(round.getCancelledBy())
                 .setSmallestSelectionKw(round.getSmallestSelectionKw())
+                .setDeliveredKwh(round.getDeliveries().totalKwh())
+                .setDeliveryCount(round.getDeliveries().pledgeCount())
                 .setSettled(round.isSettled());
         Contingency contingency = round.findContingency();
         if (contingency != null) {

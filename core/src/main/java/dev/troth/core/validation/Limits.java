@@ -68,5 +68,7 @@ public final class Limits {
 
     public static final int MAX_CERTIFICATE_LENGTH = 16_384;
 
+    public static final long MAX_DELIVERED_KWH = 1_000_000_000L;
+
     private Limits() {}
 }

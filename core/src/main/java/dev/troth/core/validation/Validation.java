@@ -19,6 +19,7 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.OperatorAction;
 import dev.troth.proto.Organization;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
@@ -86,6 +87,7 @@ public final class Validation {
             }
             case END_ROUND -> checkEnd(command.getEndRound(), organizationId);
             case RESPOND_TO_EFFECT -> checkEffectResponse(command.getRespondToEffect(), organizationId);
+            case REPORT_DELIVERY -> checkDelivery(command.getReportDelivery(), organizationId);
             case REGISTER_TOKEN -> checkToken(command.getRegisterToken());
             case REVOKE_TOKEN -> {
                 checkNoUnknownField("request", command.getRevokeToken());
@@ -118,7 +120,21 @@ public final class Validation {
                 && request.getResponse() != EffectResponse.EFFECT_RESPONSE_DECLINED) {
             throw new InvalidFieldException("response", "must be ACKNOWLEDGED or DECLINED");
         }
+        checkOptionalName("instance", request.getInstance());
+        if (!request.getInstance().isEmpty() && request.getResponse() != EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED) {
+            throw new InvalidFieldException("instance", "requires response=ACKNOWLEDGED");
+        }
         checkText("reason", request.getReason());
+    }
+
+    private static void checkDelivery(ReportDeliveryRequest request, String organizationId)
+            throws InvalidFieldException {
+        checkNoUnknownField("request", request);
+        checkOwnId("effect_id", request.getEffectId(), organizationId);
+        if (!request.hasDeliveredKwh()) {
+            throw new InvalidFieldException("delivered_kwh", "is required");
+        }
+        FieldChecks.checkRange("delivered_kwh", request.getDeliveredKwh(), 0, Limits.MAX_DELIVERED_KWH);
     }
 
     private static void checkToken(RegisterToken token) throws InvalidFieldException {

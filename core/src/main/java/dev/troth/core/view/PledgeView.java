@@ -36,4 +36,9 @@ public interface PledgeView {
 
     /** Returns every field except the receipt. */
     Pledge toProto();
+
+    /** Returns whether its effect was issued, and is not declined, lost, or stood down at {@code nowMillis}. */
+    default boolean isInForce(long nowMillis) {
+        return false;
+    }
 }

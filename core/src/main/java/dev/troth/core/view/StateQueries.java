@@ -7,6 +7,8 @@ import dev.troth.proto.Command;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Window;
+import java.util.Map;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,9 @@ public interface StateQueries {
 
     @Nullable
     PledgeView getPledge(String name);
+
+    /** Maps each pledge on a resource that overlaps {@code window} and can still get an effect to its round. It visits every own pledge of the unfinished rounds that overlap. */
+    Map<String, String> listUnissuedPledges(String resourceId, Window window);
 
     /**
      * Returns the earliest deadline of an undecided round that has a live pledge here, or {@link Long#MAX_VALUE}. It

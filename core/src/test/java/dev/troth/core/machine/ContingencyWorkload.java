@@ -148,6 +148,17 @@ final class ContingencyWorkload {
                     AGENT,
                     createResponse(pledgeId, EFFECT_RESPONSE_DECLINED));
         }
+        for (int version = choose(0, 2, 2, 2); version < 2; version++) {
+            Command.Builder report = Command.newBuilder();
+            report.getReportDeliveryBuilder()
+                    .setEffectId(pledgeId)
+                    .setDeliveredKwh(random.nextInt(3))
+                    .setIfVersion(version);
+            planCommand(drawTimeMillis(deadlineMillis) + 60_000L * (version + 1), pledgeId, AGENT, report.build());
+            Command.Builder claim = createResponse(pledgeId, EFFECT_RESPONSE_ACKNOWLEDGED).toBuilder();
+            claim.getRespondToEffectBuilder().setInstance("instance" + version);
+            planCommand(drawTimeMillis(deadlineMillis), pledgeId, AGENT, claim.build());
+        }
         // An acknowledgement that precedes the effect is refused.
         for (int count = choose(0, 3, 6, 6); count > 0; count--) {
             planCommand(

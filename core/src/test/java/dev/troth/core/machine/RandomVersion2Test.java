@@ -69,11 +69,14 @@ class RandomVersion2Test {
             return runWithUpgrades(seed, workload.federation, workload::run);
         });
 
+        // ContingencyWorkload reaches standby, stand-downs, claims and delivery reports.
         if (initialRules != Rules.VERSION_1) {
             assertThat(observed)
                     .as("the workload reaches every kind of event")
                     .containsAll(listValuesExcept(
                             EscrowEvent.KindCase.RESOURCE_STATE,
+                            EscrowEvent.KindCase.DELIVERY_REPORTED,
+                            EscrowEvent.KindCase.EFFECT_CLAIMED,
                             EscrowEvent.KindCase.PLEDGE_STATE,
                             EscrowEvent.KindCase.LOCK_CHANGED))
                     .contains(
@@ -82,9 +85,10 @@ class RandomVersion2Test {
                             RoundEvent.KindCase.READINESS_CHANGED)
                     .containsAll(listValuesExcept(
                             ParticipationEvent.KindCase.STATE,
+                            ParticipationEvent.KindCase.STAND_DOWN_RECEIVED,
                             ParticipationEvent.KindCase.PREPARE_ANSWERED,
                             ParticipationEvent.KindCase.CONFIRM_ANSWERED))
-                    .containsAll(listValuesExcept(Disposition.UNRECOGNIZED))
+                    .containsAll(listValuesExcept(Disposition.UNRECOGNIZED, Disposition.DISPOSITION_STANDBY))
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)

@@ -17,11 +17,13 @@ import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.Role;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,8 @@ final class EffectReads {
     private static final int MAX_WAIT_KEY_COUNT = 1_000;
 
     private static final long WAIT_KEY_COST = 256;
+    /** Each active effect costs a lookup on the fold thread, which may read the disk. */
+    private static final int MAX_ACTIVE_PAGE_SIZE = 100;
 
     private final Environment environment;
     private final ReplicaService replica;
@@ -122,6 +126,10 @@ final class EffectReads {
         if (!request.getResource().isEmpty()) {
             Parameters.requireId("resource", request.getResource());
         }
+        if (request.getActive() && (waitNanos > 0 || request.getIncludeWarnings())) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "active cannot be combined with wait or include_warnings");
+        }
         var poll = new Poll(
                 caller,
                 request.getResource(),
@@ -134,8 +142,27 @@ final class EffectReads {
             if (!request.getStale() && cursor.isAfter(feed.getCount(), view.height())) {
                 throw createCursorError(request.getAfter());
             }
-            return readOrWait(poll, cursor, view);
+            return request.getActive() ? readActive(poll, cursor, view) : readOrWait(poll, cursor, view);
         });
+    }
+
+    private CompletableFuture<ListEffectsResponse> readActive(Poll poll, FeedCursor cursor, FeedView view) {
+        long nowMillis = environment.getWallMillis();
+        FeedPage page = FeedPage.createForUnendedEffects(Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis);
+        return CompletableFuture.supplyAsync(
+                        () -> page.toResponse(fillPage(page, poll.caller().getSubject(), cursor, view)
+                                .format(replica.getOrganizationId())),
+                        queryExecutor)
+                .thenCompose(unended -> replica.read(
+                        true,
+                        queries -> unended.toBuilder()
+                                .clearEffects()
+                                .addAllEffects(unended.getEffectsList().stream()
+                                        .filter(effect -> Objects.requireNonNull(
+                                                        queries.getPledge(Identifiers.getName(effect.getId())))
+                                                .isInForce(nowMillis))
+                                        .toList())
+                                .build()));
     }
 
     private CompletableFuture<ListEffectsResponse> readOrWait(Poll poll, FeedCursor cursor, FeedView view) {

@@ -27,6 +27,8 @@ import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.DeclineResourceRequest;
+import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
@@ -58,6 +60,8 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ReportDeliveryRequest;
+import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
@@ -253,12 +257,8 @@ public final class TrothService {
     }
 
     public CompletableFuture<Round> endRound(Caller caller, EndRoundRequest request) {
-        ChainState chain = replica.getHistory().getChainState();
-        if (chain != null && !chain.getRules().has(Feature.CONTINGENCIES)) {
-            // An older block would take the command for an empty one.
-            return CompletableFuture.failedFuture(ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-                    "ending a round needs rules version 4; this organization has not activated that version yet"));
+        if (predatesContingencies()) {
+            return refuseUntilActivation("ending a round");
         }
         return executeOnRound(caller, Command.newBuilder().setEndRound(request));
     }
@@ -318,8 +318,45 @@ public final class TrothService {
     }
 
     public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {
+        if (!request.getInstance().isEmpty() && predatesContingencies()) {
+            return refuseUntilActivation("instance");
+        }
         return commands.execute(caller, Permission.RESPOND, Command.newBuilder().setRespondToEffect(request))
                 .thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
+    }
+
+    public CompletableFuture<ReportDeliveryResponse> reportDelivery(Caller caller, ReportDeliveryRequest request) {
+        if (predatesContingencies()) {
+            return refuseUntilActivation("a delivery report");
+        }
+        return commands.execute(
+                        caller, Permission.USE_RESOURCES, Command.newBuilder().setReportDelivery(request))
+                .thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()))
+                .thenApply(pledge -> ReportDeliveryResponse.newBuilder()
+                        .setEffectId(pledge.getId())
+                        .setDeliveredKwh(pledge.getDeliveredKwh())
+                        .setDeliveryVersion(pledge.getDeliveryVersion())
+                        .build());
+    }
+
+    public CompletableFuture<DeclineResourceResponse> declineResource(Caller caller, DeclineResourceRequest request) {
+        return access.runCommand(
+                caller,
+                Permission.RESPOND,
+                REQUEST_COST,
+                () -> new ResourceOutage(this, caller, request, replica.getOrganizationId()).endPledges(replica));
+    }
+
+    /** An older block would ignore the command or the field. */
+    private boolean predatesContingencies() {
+        ChainState chain = replica.getHistory().getChainState();
+        return chain != null && !chain.getRules().has(Feature.CONTINGENCIES);
+    }
+
+    private static <T> CompletableFuture<T> refuseUntilActivation(String subject) {
+        return CompletableFuture.failedFuture(ApiErrors.createException(
+                ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                subject + " needs rules version 4; this organization has not activated that version yet"));
     }
 
     public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {

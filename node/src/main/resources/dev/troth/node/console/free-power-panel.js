@@ -56,7 +56,7 @@ export class FreePowerPanel {
   }
 }
 
-function parseWindow(startText, endText, nowMillis) {
+export function parseWindow(startText, endText, nowMillis) {
   const [start, end] = [startText, endText].map((text) => parseLocalTime(text.trim(), getDisplayTimeZone(), nowMillis));
   if (end <= start || end - start > MAX_WINDOW_DAYS * DAY_MILLIS) {
     throw new RangeError(`The end must be after the start, by at most ${MAX_WINDOW_DAYS} days.`);

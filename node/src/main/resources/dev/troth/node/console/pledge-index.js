@@ -29,6 +29,7 @@ export class PledgeIndex {
 
   /** `round` is the first page of that read. */
   constructor(round, pledges, { isAtHome, isTruncated, matchesTotals }) {
+    this.hasDelivery = pledges.some((pledge) => pledge.delivered_kwh !== undefined);
     const unappliedIds = new Set(round.waiting_for).difference(new Set(round.applied_by));
     for (const pledge of pledges.filter(isCommitted)) {
       pledge.isUnapplied = unappliedIds.has(getOrganizationId(pledge.id)) && !pledge.effect_response;

@@ -119,6 +119,11 @@ export class PledgePanel {
         title: 'Response',
         render: (pledge) => isCommitted(pledge) && toBadge(describeResponse(pledge, session.isOwn(pledge.id))),
       },
+      index.hasDelivery && {
+        title: 'Delivered',
+        isNumeric: true,
+        render: ({ delivered_kwh: kwh }) => (kwh === undefined ? '–' : `${formatInteger(kwh)} kWh`),
+      },
       {
         title: html.span({ 'aria-label': 'Action' }),
         render: (pledge) => this.#declinePrompt.renderButton(round, pledge),

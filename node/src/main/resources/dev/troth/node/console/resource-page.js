@@ -3,6 +3,7 @@ import { html } from './dom.js';
 import { EffectFeed } from './effect-feed.js';
 import { renderEscrowChart } from './escrow-chart.js';
 import { FreePowerPanel } from './free-power-panel.js';
+import { OutagePrompt } from './outage-prompt.js';
 import { formatIds, formatInteger, formatPower } from './quantities.js';
 import { formatWindow } from './time.js';
 import {
@@ -45,6 +46,7 @@ export class ResourcePage {
   #poller;
   #feed;
   #freePowerPanel;
+  #outagePrompt;
   #intervalTable = new PagedTable(PAGE_SIZE);
   #holderTable = new PagedTable(PAGE_SIZE);
   #budgetTable = new PagedTable(PAGE_SIZE);
@@ -54,6 +56,7 @@ export class ResourcePage {
     this.#session = session;
     this.#feed = new EffectFeed(session, this.title);
     this.#freePowerPanel = new FreePowerPanel(session, () => this.#poller.refresh());
+    this.#outagePrompt = new OutagePrompt(session, () => this.#poller.refresh());
     this.#poller = session.startPoller(
       () => this.#readResource(name),
       () => INTERVAL_MILLIS,
@@ -73,7 +76,11 @@ export class ResourcePage {
   }
 
   render() {
-    return [renderPageHeader(this.title), renderLoaded(this.#poller, (resource) => this.#renderResource(resource))];
+    return [
+      renderPageHeader(this.title, this.#outagePrompt.renderButton()),
+      this.#outagePrompt.render(this.title),
+      renderLoaded(this.#poller, (resource) => this.#renderResource(resource)),
+    ];
   }
 
   #renderResource(resource) {

@@ -146,6 +146,7 @@ function isOutdated(index, round) {
     return false;
   }
   const hasLaterCall = round.called_kw > (index.round.called_kw ?? 0);
+  const hasLaterDelivery = round.delivery_count > (index.round.delivery_count ?? 0);
   const hasLaterLoss = round.called_kw === index.round.called_kw && round.remaining_kw < (index.round.remaining_kw ?? Infinity);
-  return (isDecided(round) && !isDecided(index.round)) || hasLaterCall || hasLaterLoss;
+  return (isDecided(round) && !isDecided(index.round)) || hasLaterCall || hasLaterLoss || hasLaterDelivery;
 }

@@ -2,7 +2,7 @@
 
 import { getOrganizationId } from './api.js';
 import { html, svg } from './dom.js';
-import { formatCount, formatIds, formatPower } from './quantities.js';
+import { formatCount, formatIds, formatInteger, formatPower } from './quantities.js';
 import { listRoundOptions } from './round-draft.js';
 import { findRemainingKw, getRemainingMillis, isCurrent, isDecided, isHome, mayOmitLoss } from './round-state.js';
 import { expiresWithWindow } from './rules.js';
@@ -43,6 +43,7 @@ export function renderRoundSummary(session, round, index) {
       ['Aborts if undecided at', !isDecided(round) && Number.isFinite(expiryMillis) && formatTime(expiryMillis)],
       ['Product', round.product],
       ...listRoundOptions(round, formatPower),
+      ['Reported as delivered', round.delivery_count && `${formatInteger(round.delivered_kwh ?? 0)} kWh`],
       ['Opened by', round.opened_by],
       ['Cancelled by', round.cancelled_by],
       ['Organizations', round.audience ? formatIds(round.audience, 8) : 'All'],

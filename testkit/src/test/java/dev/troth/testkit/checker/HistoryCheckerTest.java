@@ -112,7 +112,8 @@ class HistoryCheckerTest extends CheckerScenario {
                         "b",
                         request.getTerms().getKw(),
                         RecordedRun.WINDOW,
-                        false)
+                        false,
+                        0)
                 .toProto();
         run.history.record(new Observation.EffectFeedRead(
                 "west",

@@ -1,6 +1,7 @@
 package dev.troth.core.escrow.event;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.DeliveryReported;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.EffectResponded;
@@ -34,4 +35,8 @@ public sealed interface PledgeEvent {
     record ConditionInvalidated() implements PledgeEvent {}
 
     record Noticed(NoticeIssued body) implements PledgeEvent {}
+
+    record Delivered(DeliveryReported body) implements PledgeEvent {}
+
+    record Claimed(String instance) implements PledgeEvent {}
 }

@@ -54,7 +54,8 @@ final class EffectChunk {
                         stored.getPledgeName(),
                         stored.getKw(),
                         round.getWindow(),
-                        stored.getLate())));
+                        stored.getLate(),
+                        stored.getPricePerMwh())));
             }
         }
         return entries;
@@ -83,6 +84,7 @@ final class EffectChunk {
             }
             writePledge(effect.resourceId(), effect.pledgeName(), effect.kw());
             output.writeLong(StoredEffect.LATE_FIELD_NUMBER, effect.late() ? 1 : 0);
+            output.writeLong(StoredEffect.PRICE_PER_MWH_FIELD_NUMBER, effect.pricePerMwh());
             output.endMessage(mark);
         }
 

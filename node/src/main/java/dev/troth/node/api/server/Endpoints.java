@@ -10,6 +10,7 @@ import dev.troth.node.api.TrothService;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
@@ -27,6 +28,7 @@ import dev.troth.proto.MembershipProto;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.ScrubArchiveRequest;
@@ -107,6 +109,18 @@ final class Endpoints {
                     "/v1/effects/{effect_id}/response",
                     RespondToEffectRequest.getDefaultInstance(),
                     TrothService::respondToEffect),
+            create(
+                    "ReportDelivery",
+                    PUT,
+                    "/v1/effects/{effect_id}/delivery",
+                    ReportDeliveryRequest.getDefaultInstance(),
+                    TrothService::reportDelivery),
+            create(
+                    "DeclineResource",
+                    POST,
+                    "/v1/resources/{name}/decline",
+                    DeclineResourceRequest.getDefaultInstance(),
+                    TrothService::declineResource),
             create("CreateToken", PUT, TOKEN, CreateTokenRequest.getDefaultInstance(), TrothService::createToken),
             create("ListTokens", GET, "/v1/tokens", ListTokensRequest.getDefaultInstance(), TrothService::listTokens),
             create("RevokeToken", DELETE, TOKEN, RevokeTokenRequest.getDefaultInstance(), TrothService::revokeToken),

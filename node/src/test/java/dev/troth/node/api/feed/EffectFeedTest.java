@@ -222,7 +222,14 @@ class EffectFeedTest {
     private static IssuedEffect createEffect(String name, String resourceId) {
         int roundNumber = name.hashCode() / 4;
         Window window = Window.newBuilder().setStartMillis(roundNumber).build();
-        return new IssuedEffect("home:r" + roundNumber, resourceId, name, name.hashCode(), window, name.endsWith("7"));
+        return new IssuedEffect(
+                "home:r" + roundNumber,
+                resourceId,
+                name,
+                name.hashCode(),
+                window,
+                name.endsWith("7"),
+                name.hashCode() % 3 - 1);
     }
 
     private static List<EncodedRow> encode(RowSource source) {

@@ -9,10 +9,12 @@ import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -36,6 +38,7 @@ record ContingencyProbe(
                 .build();
         List.of(home, participant)
                 .forEach(owner -> owner.callAndWait(service -> service.putResource(ADMIN, resource), timeout));
+        long deadlineMillis = context.getSimulation().getWallMillis() + OPEN_MILLIS;
         var round = OpenRoundRequest.newBuilder()
                 .setName(NAME)
                 .setTerms(RoundTerms.newBuilder()
@@ -43,8 +46,10 @@ record ContingencyProbe(
                         .setMaxKw(10)
                         .setStandbyKw(20)
                         .setAcknowledgeWithinMillis(900_000)
-                        .setDeadlineMillis(context.getSimulation().getWallMillis() + OPEN_MILLIS)
-                        .setWindow(TermsGenerator.createWindow(0, 1))
+                        .setDeadlineMillis(deadlineMillis)
+                        .setWindow(Window.newBuilder()
+                                .setStartMillis(deadlineMillis)
+                                .setEndMillis(deadlineMillis + 3_600_000))
                         .addAudience(participant.getId()))
                 .build();
         home.callAndWait(service -> service.openRound(ADMIN, round), timeout);
@@ -56,8 +61,14 @@ record ContingencyProbe(
         waitForRound(home, "holding 20 kW of standby", view -> view.getAvailableStandbyKw() == 20);
         waitForRound(participant, "finalized", view -> view.getCommittedKw() == 10);
 
-        var decline = RespondToEffectRequest.newBuilder()
+        var claim = RespondToEffectRequest.newBuilder()
                 .setEffectId(Identifiers.join(participant.getId(), NAME + 0))
+                .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                .setInstance("first")
+                .build();
+        participant.callAndWait(service -> service.respondToEffect(ADMIN, claim), timeout);
+        var decline = claim.toBuilder()
+                .clearInstance()
                 .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
                 .build();
         participant.callAndWait(service -> service.respondToEffect(ADMIN, decline), timeout);
@@ -75,6 +86,13 @@ record ContingencyProbe(
                 home,
                 "stood down",
                 view -> view.getRemainingKw() == 0 && view.getSettled() && view.getStandDownUnconfirmedCount() == 0);
+        var report = ReportDeliveryRequest.newBuilder()
+                .setEffectId(decline.getEffectId())
+                .setDeliveredKwh(3)
+                .build();
+        participant.callAndWait(service -> service.reportDelivery(ADMIN, report), timeout);
+        cutPower(choices);
+        waitForRound(home, "reported as delivering 3 kWh", view -> view.getDeliveredKwh() == 3);
         context.recordStep("completed.contingency_probe", "");
     }
 

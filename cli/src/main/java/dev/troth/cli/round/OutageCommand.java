@@ -1,0 +1,74 @@
+package dev.troth.cli.round;
+
+import static dev.troth.client.TrothClient.await;
+
+import dev.troth.cli.common.ClientCommand;
+import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Reference;
+import dev.troth.cli.common.Text;
+import dev.troth.cli.common.TimeOptions;
+import dev.troth.client.TrothClient;
+import dev.troth.proto.DeclineResourceRequest;
+import dev.troth.proto.DeclineResourceResponse;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.Identifiers;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code troth outage}. */
+@Command(name = "outage", description = "Decline or withdraw everything that a resource has in a window.")
+public final class OutageCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "RESOURCE")
+    Reference resource = Reference.UNSET;
+
+    @Option(
+            names = "--window",
+            paramLabel = "START/END",
+            required = true,
+            description = "END is a time or a duration: +0s/4h.")
+    String window = "";
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Logged with each decline.")
+    String reason = "";
+
+    @Mixin
+    TimeOptions times = new TimeOptions();
+
+    @Override
+    protected Reference getSubject() {
+        return resource;
+    }
+
+    @Override
+    protected int execute(TrothClient client) {
+        var request = DeclineResourceRequest.newBuilder()
+                .setName(Identifiers.getName(resolveId(resource)))
+                .setWindow(times.resolveWindow("--window", window))
+                .setReason(reason)
+                .build();
+        while (true) {
+            DeclineResourceResponse response = await(client.declineResource(request));
+            print(response, out -> printResponse(response, out));
+            if (response.getFailuresCount() > 0) {
+                throw new ApiException(response.getFailures(0).getError());
+            }
+            if (!response.getHasMore()) {
+                return ExitStatus.SUCCESS;
+            }
+        }
+    }
+
+    private static void printResponse(DeclineResourceResponse response, PrintWriter out) {
+        response.getDeclinedList().forEach(id -> out.println(id + " is DECLINED"));
+        response.getWithdrawnList().forEach(id -> out.println(id + " is WITHDRAWN"));
+        response.getFailuresList()
+                .forEach(failure -> out.println(Text.sanitize(failure.getPledgeId() + " MAY STILL COUNT: "
+                        + failure.getError().getMessage())));
+        if (response.getFailuresCount() == 0 && !response.getHasMore()) {
+            out.println("Nothing remains in the window. New pledges are still admitted.");
+        }
+    }
+}
