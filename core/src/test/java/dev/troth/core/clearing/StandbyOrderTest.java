@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StandbyOrderTest {
@@ -47,6 +48,32 @@ class StandbyOrderTest {
                     .orElseThrow();
             assertThat(remainingKw).as("seed=%d", seed).isBetween(Math.min(attainableKw, targetKw), terms.getMaxKw());
         }
+    }
+
+    /** Expected failure: the last pledge alone restores the target. */
+    @Tag("known-issue")
+    @Test
+    void missesAFitThatOmitsNineCheaperPledges() {
+        List<Candidate> pledges = IntStream.range(0, 10)
+                .mapToObj(index -> new Candidate(
+                        "a:pledge" + index,
+                        PledgeTerms.newBuilder()
+                                .setResource("a:plant")
+                                .setKw(index < 9 ? 90 : 400)
+                                .build(),
+                        "shed",
+                        ""))
+                .toList();
+        RoundTerms terms =
+                RoundTerms.newBuilder().setTargetKw(400).setMaxKw(400).build();
+        Solver solver = Solver.compile(terms, Rules.NEWEST, pledges);
+        Selection committed = solver.restoreSelection(pledges.size(), _ -> 0);
+        int[] order = IntStream.range(0, pledges.size()).toArray();
+
+        Map<Integer, Long> call =
+                solver.createStandbyOrder().selectCall(committed, new BitSet(), new BitSet(), order, List.of(), terms);
+
+        assertThat(call.values()).containsExactly(90L, 90L, 90L, 90L);
     }
 
     private static Candidate drawPledge(SplittableRandom random, int index, int pledgeCount) {
