@@ -278,7 +278,7 @@ public final class EventDescriptions {
                         + listItems(warning.getUnconfirmedOrganizationsList(), id -> id)
                         + describeChange("not acknowledged", warning.getUnacknowledgedNumbersList())
                         + describeChange("condition at risk", warning.getAtRiskNumbersList())
-                        + describeChange("cancelled", warning.getCancelledNumbersList())
+                        + describeChange("not in effect", warning.getCancelledNumbersList())
                         + describeChange("now assured", warning.getAssuredNumbersList());
     }
 
