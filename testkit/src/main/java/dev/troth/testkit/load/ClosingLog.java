@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Collects the closing messages of selected rounds from certified blocks. Thread-safe. */
 final class ClosingLog {
@@ -22,6 +23,11 @@ final class ClosingLog {
     record SentMessage(StreamMessage.KindCase kind, String sender, String receiver, long timeMillis) {}
 
     private record SentProbe(String home, String owner, long timeMillis) {}
+
+    private record Participation(String roundId, String organizationId) {}
+
+    /** At a common deadline, Applied leaves later than the block that applied the outcome. It is listed with this time. */
+    private final Map<Participation, Long> appliedMillis = new ConcurrentHashMap<>();
 
     private final Map<String, List<SentMessage>> messagesByRound = new HashMap<>();
     /** A probe names no round, so it belongs to each round whose decision logged its answer. */
@@ -35,9 +41,16 @@ final class ClosingLog {
 
     void addBlock(ArchivedBlock block) {
         BlockHeader header = Certificates.getTrustedHeader(block.getCertificate());
-        for (Event event : BlockEvents.fromArchive(block).list(Event.KindCase.ROUND)) {
+        BlockEvents events = BlockEvents.fromArchive(block);
+        for (Event event : events.list(Event.KindCase.ROUND)) {
             if (event.getRound().hasDecided() && messagesByRound.containsKey(event.getActorId())) {
                 addDecision(header.getOrganizationId(), event);
+            }
+        }
+        for (Event event : events.list(Event.KindCase.PARTICIPATION)) {
+            if (event.getParticipation().hasOutcomeApplied() && messagesByRound.containsKey(event.getActorId())) {
+                appliedMillis.put(
+                        new Participation(event.getActorId(), header.getOrganizationId()), header.getTimeMillis());
             }
         }
         for (OutgoingBatch outgoing : block.getOutgoingList()) {
@@ -86,12 +99,18 @@ final class ClosingLog {
             case VOTES, CONFIRMED, GRANT_REPORTS, APPLIED -> receiver;
             default -> null;
         };
-        List<SentMessage> messages =
-                home == null ? null : messagesByRound.get(Identifiers.join(home, message.getRoundName()));
+        if (home == null) {
+            return;
+        }
+        String roundId = Identifiers.join(home, message.getRoundName());
+        List<SentMessage> messages = messagesByRound.get(roundId);
         if (messages != null) {
+            long timeMillis = message.hasApplied()
+                    ? appliedMillis.getOrDefault(
+                            new Participation(roundId, header.getOrganizationId()), header.getTimeMillis())
+                    : header.getTimeMillis();
             synchronized (this) {
-                messages.add(new SentMessage(
-                        message.getKindCase(), header.getOrganizationId(), receiver, header.getTimeMillis()));
+                messages.add(new SentMessage(message.getKindCase(), header.getOrganizationId(), receiver, timeMillis));
             }
         }
     }
