@@ -227,22 +227,22 @@ class OpenAdrTest {
 
     @Test
     void shortensAnEventAheadOfAStandDown() throws Exception {
-        putResource("dryer", "shed");
-        startServer("dryer", "");
-        issueEffect("dryer-1", "dryer", 0);
-        assertThat(ven.poll("dryer").listTexts("value")).hasSize(1);
-        var request = EndRoundRequest.newBuilder().setRoundId(toId("dryer-1")).setReason("the line is back");
+        putResource("sauna", "shed");
+        startServer("sauna", "");
+        issueEffect("sauna-1", "sauna", 0);
+        assertThat(ven.poll("sauna").listTexts("value")).hasSize(1);
+        var request = EndRoundRequest.newBuilder().setRoundId(toId("sauna-1")).setReason("the line is back");
 
         await(admin.endRound(
                 request.setAtMillis(windowStart.plusSeconds(600).toEpochMilli()).build()));
 
-        Response shortened = ven.poll("dryer");
-        assertThat(shortened.listTexts("eventID")).containsExactly(toId("dryer-1"));
+        Response shortened = ven.poll("sauna");
+        assertThat(shortened.listTexts("eventID")).containsExactly(toId("sauna-1"));
         assertThat(shortened.listTexts("modificationNumber")).doesNotContain("0");
         assertThat(shortened.listTexts("value")).hasSize(2).endsWith("0.0");
         assertThat(shortened.listTexts("duration")).contains("PT600S");
         await(admin.endRound(request.clearAtMillis().build()));
-        assertThat(ven.poll("dryer").listTexts("eventStatus")).containsExactly("cancelled");
+        assertThat(ven.poll("sauna").listTexts("eventStatus")).containsExactly("cancelled");
     }
 
     /** One id exists only between the decline and the next effect, so the replay needs their order. */
