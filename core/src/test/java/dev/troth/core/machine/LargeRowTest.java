@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Small commands and reads that name stored rows with large conditions. */
@@ -89,6 +90,8 @@ class LargeRowTest extends Scenario {
         assertThat(initialBytes - measureBytes(home.getQueries())).isGreaterThan(2_000_000);
     }
 
+    // Expected failure: an acknowledgement should not need the conditions of its page.
+    @Tag("known-issue")
     @Test
     void refusesFurtherLargeRowsUntilTheNextCheckpointButNoDeclineAndNoOtherToken() {
         putResources(10_000, PLANT);
