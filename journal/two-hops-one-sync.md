@@ -10,7 +10,20 @@ A deadline's effect takes two blocks, and an acknowledgement three.
 
 The sample stops one fault: a leader whose clocks stood still gives a new input an old time. A timer is no input, and an old time on most
 messages equals a timely block that a pause follows. So only a command, an offer, a withdrawal, or a slice that was certified after the
-leader's estimate needs a sample. The three remote cases of `ClockFaultTest` fail if slices get none.
+leader's estimate always needs a sample. The three remote cases of `ClockFaultTest` fail if slices get none.
+
+That argument missed how likely such a block is. A sample also proves that a majority was running at the block's time. Without it, a leader that had frozen or lost its
+majority up to 1 s earlier still logged timers and outcomes, which committed after the outage. In the simulation, a follower's pause beside a dead member began 150 ms before
+such a block. A round then finalized after its window, and an effect was issued as timely after its window, with no notice. All 7 cases of `BackdatedBlockTest` failed.
+
+| A block needs no sample if | The outage can begin this long before it | Effect p50 in `LatencyExperiment 6 5,3,3 556 1`, virtual ms |
+| --- | --- | --- |
+| The last confirmation is under 1 s old | 1 s, or a slice's transit time | 42.7 |
+| It is under 50 ms old | 50 ms, or the transit time after a freeze, which stops that age too. One case still failed | Not measured |
+| **So is each slice** | 50 ms, plus the lead of the sender's clock | 42.3 |
+| Never, as in 0.3.0 | Half a round trip | About 4 more, by the table below |
+
+A busy organization samples for its commands anyway, so only an idle one, or one with a distant peer, pays the round trip. No rule reaches 0: an outage can follow any sample.
 
 | Option for the remaining samples (reasoning) | Why not |
 | --- | --- |

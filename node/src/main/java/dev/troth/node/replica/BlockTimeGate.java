@@ -9,6 +9,7 @@ import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamMessage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +18,15 @@ import java.util.concurrent.Future;
 /**
  * Sets the times of one term's blocks, and passes them to the log in order. A leader cannot notice that all of its clocks
  * stood still. So a block with an input that must not be backdated waits for samples that were requested after its inputs
- * had arrived. Any other block with an old time equals a timely one that a pause follows. Runs on the propose executor.
+ * had arrived. Any other block needs only a recent sample. Runs on the propose executor.
  */
 final class BlockTimeGate {
+    /**
+     * The maximum age of the last sample, and of each slice, for a block without a sample of its own. Such a block keeps its time
+     * although it commits only after an outage, so this bounds how long before the block that outage can have begun.
+     */
+    private static final Duration MAX_UNSAMPLED_AGE = Duration.ofMillis(50);
+
     private final ReplicatedLog log;
     private final GroupClock clock;
     private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
@@ -40,13 +47,17 @@ final class BlockTimeGate {
         releaseBlocks();
     }
 
-    private static boolean needsSamples(BlockDraft draft, long estimateMillis) {
+    private boolean needsSamples(BlockDraft draft, long estimateMillis) {
         return !draft.batches().isEmpty()
+                || !clock.isConfirmedWithin(MAX_UNSAMPLED_AGE)
                 || draft.block().getSlicesList().stream()
-                        .anyMatch(slice -> Certificates.getTrustedHeader(slice.getCertificate())
-                                                .getTimeMillis()
-                                        > estimateMillis
-                                || hasOfferOrWithdrawal(slice));
+                        .anyMatch(slice -> !isRecent(slice, estimateMillis) || hasOfferOrWithdrawal(slice));
+    }
+
+    private static boolean isRecent(Slice slice, long estimateMillis) {
+        long ageMillis = estimateMillis
+                - Certificates.getTrustedHeader(slice.getCertificate()).getTimeMillis();
+        return ageMillis >= 0 && ageMillis < MAX_UNSAMPLED_AGE.toMillis();
     }
 
     /** Reads only the messages' tags. */

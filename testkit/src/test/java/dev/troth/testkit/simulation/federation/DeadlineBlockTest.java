@@ -27,11 +27,14 @@ class DeadlineBlockTest extends TwoOrganizationScenario {
     }
 
     @Test
-    void issuesAnEffectWithoutAClockSample() {
+    void issuesAnEffectWithoutAClockSampleSoonAfterAWrite() {
+        simulation.getNetwork().setLatency(ofMillis(1), ofMillis(1));
         openRound(ofSeconds(5));
         simulation.runFor(ofSeconds(1));
         call(getReplica(0), submit("pledge"));
-        simulation.runFor(ofMillis(readRound().getTerms().getDeadlineMillis() - simulation.getWallMillis() - 200));
+        simulation.runFor(ofMillis(readRound().getTerms().getDeadlineMillis() - simulation.getWallMillis() - 10));
+        var _ = send(home.findLeader(), putResource("other"));
+        call(participant.findLeader(), putResource("other"));
 
         simulation
                 .getNetwork()
