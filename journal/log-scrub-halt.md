@@ -15,6 +15,10 @@ The segment is synced under a temporary name, and renamed to a number that leave
 rename is the commit, and the format is unchanged. Appending the copy to the existing log was rejected by reasoning: a snapshot record replaces
 all entries, so a crash between it and the last entry would leave a valid, shorter log.
 
+`synced-end` gets the new segment's end before the rename. Release 0.3.0 wrote it afterwards, so after a crash in between, damage to that segment looked like a
+torn write, and could drop the whole log unreported. Random crashes, failed syncs, power losses and one final damage showed that in 6 of 707 seeds, and in none of 3,592 with
+this order. A crash just before the rename now counts as a lost disk, as the old log's damage nearly always did.
+
 **Tests.** The four cases of `DegradedGroupScrubTest` halt without the fix. Three of them then erase the other survivor, so that the rewritten log is
 the only one. They replace the test that expected the halt. `WriteAheadLogTest` covers a crash before and after the rename.
 

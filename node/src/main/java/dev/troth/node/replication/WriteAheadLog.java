@@ -124,6 +124,9 @@ final class WriteAheadLog {
         append(replacement, RaftRecord.newBuilder().setPreviousSegmentLength(0).setMirrored(mirroring));
         writer.accept(record -> append(replacement, record));
         replacement.sync();
+        // The records are acknowledged, so damage to them must be detectable from the rename on. The old log is damaged
+        // anyway.
+        syncedEnd.recordEnd(replacement);
         disk.rename(REWRITE_FILE_NAME, getSegmentName(number));
         disk.syncDirectory();
         segments.add(replacement);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.proto.RaftBlock;
 import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftRecord;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -21,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The second segment is mirrored. It has the batches 2, 3, 4 and 5, and 6 and 7. */
 class MirroredLogTest {
@@ -104,6 +109,43 @@ class MirroredLogTest {
             RaftRecord record = Objects.requireNonNull(location.segment().read(location.position()));
             assertThat(record.getEntry().getIndex()).isEqualTo(index);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4, LAST_INDEX})
+    void verifierFindsDamageInEveryBatch(long index) throws IOException {
+        damageEntry(index);
+
+        assertThatThrownBy(() -> log.createVerifier().verifyRecords(1 << 30)).hasMessageContaining("is corrupt");
+    }
+
+    @Test
+    void reportsDamageToARewrittenLogAfterACrashThatFollowsItsRename() {
+        Disk disk = new LocalDisk(directory);
+        Disk crashingDisk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(disk, arguments);
+                    if (method.getName().equals("rename")) {
+                        throw new IllegalStateException("crash");
+                    }
+                    return result;
+                });
+        log = new WriteAheadLog(crashingDisk, (_, _) -> {});
+        RaftRecord.Builder record =
+                RaftRecord.newBuilder().setEntry(RaftEntry.newBuilder().setIndex(LAST_INDEX));
+        assertThatThrownBy(() -> log.rewriteRecords(appender -> {
+                    var _ = appender.apply(record);
+                }))
+                .hasMessage("crash");
+        assertThat(openLog().isCorrupt()).isFalse();
+
+        Segment.Location location = Objects.requireNonNull(locationsByIndex.get(LAST_INDEX));
+        try (DiskFile file =
+                disk.open(WriteAheadLog.getSegmentName(location.segment().getNumber()))) {
+            file.truncate(location.position());
+        }
+
+        assertThat(openLog().isCorrupt()).isTrue();
     }
 
     /** Each page that the next batch writes keeps its old bytes, gets its new ones, or is destroyed. */
