@@ -8,6 +8,7 @@ fault and resumes the schedule. full_disk and clock_step affect the whole host, 
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -26,6 +27,20 @@ DISK_FAILURE_EXIT_STATUS = 70
 MAX_CLOCK_SKEW_MILLIS = 1000
 # A leader whose clock steps hands over at once. Its successor did not lead this long before, and so keeps its clock.
 LEADER_CHECK_ADVANCE_SECONDS = 1.0
+
+
+def draw_nonzero_position(path, last_count=None):
+    """Returns the position of a random nonzero byte, or of one of the last `last_count`, or 0 if there is none.
+
+    Most of a Raft segment is zero padding, which no checksum covers.
+    """
+    content = path.read_bytes()
+    nonzero_count = len(content) - content.count(0)
+    if nonzero_count == 0:
+        return 0
+    positions_from_end = itertools.compress(reversed(range(len(content))), reversed(content))
+    index = random.randrange(min(nonzero_count, last_count or nonzero_count))
+    return next(itertools.islice(positions_from_end, index, None))
 
 
 class FaultInjector:
@@ -199,10 +214,10 @@ class FaultInjector:
         indexes = list(self.data_directory.rglob("packs-*"))
         for path in segments + indexes:
             with open(path, "r+b") as file:
-                file.seek(random.randint(0, path.stat().st_size))
+                file.seek(draw_nonzero_position(path))
                 file.write(random.randbytes(random.choice([1, 4096])))
         truncated_segment = random.choice(segments)
-        os.truncate(truncated_segment, max(0, truncated_segment.stat().st_size - random.randrange(100_000)))
+        os.truncate(truncated_segment, draw_nonzero_position(truncated_segment, last_count=100_000))
         self.start_replica()
 
     def inject_full_disk(self, duration_seconds):
