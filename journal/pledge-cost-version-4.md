@@ -52,7 +52,7 @@ Shares of the replicas' samples without the compilers, at 20,000/s in 20 ms bloc
 
 | Option | Reason |
 | --- | --- |
-| A second fold thread that accepts offers | They are 18% of the fold, and it changes the order of events. The machine ran out of CPU, which a second thread does not save |
+| A second fold thread that accepts offers | They are 18% of the fold, and it changes the order of events. The replicas already used 23 to 24 vCPUs, and a second thread saves none. But after the cheaper digest, one fold thread was 87% busy in overload, so it may pay now |
 | The parallel collector, or default inlining | Fold 16.5 and 18.7, or 17.8 and 17.4 µs, against 17.9 and 17.8 |
 | Commands read in place | 1% of the samples, and every decision of a submission reads their objects |
 | A terms hash only in an owner's first offers | Estimated at 0.4 µs. The checker and the audit would change with it |

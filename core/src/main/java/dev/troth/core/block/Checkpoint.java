@@ -32,6 +32,7 @@ public final class Checkpoint {
     private final Rules rules;
     private final StateDigests previous;
     private final StateSumTracker sumTracker;
+    private final int sourceCount;
     private List<RowSource> sources;
     private @Nullable Encoded encoded;
 
@@ -42,10 +43,16 @@ public final class Checkpoint {
         this.previous = previous;
         this.sumTracker = sumTracker;
         this.sources = sources;
+        sourceCount = sources.size();
     }
 
     public long getHeight() {
         return height;
+    }
+
+    /** Returns a positive measure of the checkpoint's size, without encoding it. */
+    public int getSourceCount() {
+        return sourceCount;
     }
 
     /** Returns an unmodifiable list with distinct keys in ascending order. Write it to the store atomically. */

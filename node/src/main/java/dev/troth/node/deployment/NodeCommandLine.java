@@ -36,6 +36,11 @@ final class NodeCommandLine {
     /** Below this, the young generation of replica.options is more than a quarter of the initial heap. */
     private static final long SMALL_INITIAL_HEAP_MIB = 384;
 
+    // Each collection copies the blocks in flight, so a busy replica gains from fewer (journal/checkpoint-tail.md).
+    private static final long LARGE_HEAP_MIB = 2048;
+    private static final long LARGE_INITIAL_HEAP_MIB = 1024;
+    private static final long LARGE_YOUNG_GENERATION_MIB = 384;
+
     private static final int MIN_PROCESSOR_COUNT = 2;
     /** Replicas are rarely all busy at once, so each sizes its thread pools for more than its share of the cores. */
     private static final int PROCESSOR_OVERCOMMIT = 2;
@@ -111,6 +116,8 @@ final class NodeCommandLine {
         }
         if (initialMib < SMALL_INITIAL_HEAP_MIB) {
             options.add("-Xmn" + initialMib / 4 + "m");
+        } else if (heapMib >= LARGE_HEAP_MIB && initialMib >= LARGE_INITIAL_HEAP_MIB) {
+            options.add("-Xmn" + LARGE_YOUNG_GENERATION_MIB + "m");
         }
         return options;
     }

@@ -5,11 +5,14 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.node.history.Projection;
 import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Stages;
 import dev.troth.node.transfer.StateTransfer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores certified checkpoints in the background, each together with the projections' rows in one atomic write. The
@@ -18,6 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class CheckpointWriter {
     private static final int MAX_PENDING_COUNT = 3;
 
+    private record Write(Checkpoint checkpoint, List<RowSource> projectionChanges) {}
+
+    private final Environment environment;
     private final Stages stages;
     private final StateTransfer transfer;
     private final ArchivedHistory history;
@@ -25,7 +31,13 @@ final class CheckpointWriter {
     private final AtomicInteger pendingCount = new AtomicInteger();
     private volatile long storedHeight;
 
-    CheckpointWriter(Stages stages, StateTransfer transfer, ArchivedHistory history) {
+    // The checkpoint executor's state.
+    private final CheckpointJitter jitter;
+    private @Nullable Write delayedWrite;
+
+    CheckpointWriter(Environment environment, Stages stages, StateTransfer transfer, ArchivedHistory history) {
+        this.environment = environment;
+        jitter = new CheckpointJitter(environment.getRandom());
         this.stages = stages;
         this.transfer = transfer;
         this.history = history;
@@ -61,8 +73,30 @@ final class CheckpointWriter {
         pendingCount.incrementAndGet();
         stages.archive().execute(() -> {
             history.sync();
-            stages.checkpoint().execute(() -> storeRows(checkpoint, projectionChanges));
+            stages.checkpoint().execute(() -> scheduleWrite(new Write(checkpoint, projectionChanges)));
         });
+    }
+
+    private void scheduleWrite(Write write) {
+        long height = write.checkpoint().getHeight();
+        long delayNanos = jitter.drawDelayNanos(write.checkpoint().getSourceCount(), environment.getMonotonicNanos());
+        runDelayedWrite(height);
+        delayedWrite = write;
+        if (delayNanos == 0) {
+            runDelayedWrite(height);
+        } else {
+            stages.checkpoint().schedule(Duration.ofNanos(delayNanos), () -> runDelayedWrite(height));
+        }
+    }
+
+    private void runDelayedWrite(long maxHeight) {
+        Write write = delayedWrite;
+        if (write != null && write.checkpoint().getHeight() <= maxHeight) {
+            delayedWrite = null;
+            long startNanos = environment.getMonotonicNanos();
+            storeRows(write.checkpoint(), write.projectionChanges());
+            jitter.recordWrite(write.checkpoint().getSourceCount(), environment.getMonotonicNanos() - startNanos);
+        }
     }
 
     private void storeRows(Checkpoint checkpoint, List<RowSource> projectionChanges) {

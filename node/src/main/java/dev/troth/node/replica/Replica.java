@@ -171,7 +171,7 @@ public final class Replica implements ReplicaService {
                 transfers,
                 signer,
                 new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
-        checkpoints = new CheckpointWriter(stages, stateTransfer, history);
+        checkpoints = new CheckpointWriter(environment, stages, stateTransfer, history);
         peers = new PeerStreams(
                 environment,
                 config.organizationId(),

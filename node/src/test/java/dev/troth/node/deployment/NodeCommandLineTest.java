@@ -27,13 +27,13 @@ class NodeCommandLineTest {
 
     @Test
     void startsWithAStatedHeapUpToTheReplicasShareOfMemory() {
-        assertThat(NodeCommandLine.listHeapOptions("4G", 5_000)).containsExactly("-Xmx4096m", "-Xms4096m");
+        assertThat(NodeCommandLine.listHeapOptions("4G", 5_000)).containsExactly("-Xmx4096m", "-Xms4096m", "-Xmn384m");
         assertThat(NodeCommandLine.listHeapOptions("4g", 256)).containsExactly("-Xmx4096m", "-Xms256m", "-Xmn64m");
     }
 
     @Test
     void startsWithAtMostAQuarterOfADefaultHeap() {
-        assertThat(NodeCommandLine.listHeapOptions("", 8_192)).containsExactly("-Xmx8192m");
+        assertThat(NodeCommandLine.listHeapOptions("", 8_192)).containsExactly("-Xmx8192m", "-Xmn384m");
         assertThat(NodeCommandLine.listHeapOptions("", 256)).containsExactly("-Xmx256m", "-Xms64m", "-Xmn16m");
     }
 
