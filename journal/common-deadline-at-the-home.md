@@ -56,6 +56,14 @@ Smaller blocks may shorten the other pledges' wait.
 - A contended claim is asked twice, because an early report excludes no pledge.
 - An ordinary round that will abort now takes grants for a round trip.
 
+## Random tests
+
+The random workloads have at most 5 rounds, so the thresholds of 256 rounds and 32 outcomes are in `EscrowLimits`, and the tests also run with 1 and 0.
+Half of those seeds have no checkpoint near the deadline, because it would send every postponed message. 1,200 closing seeds and 500 contingency seeds found no fault.
+
+They fill no flow-control window, and so missed one: postponed messages were sent after the block's flow-control step. The window that they
+opened stayed unused until the next block, which an idle home may not have for seconds. They now precede that step.
+
 ## Not built
 
 | Idea | Why not |

@@ -16,9 +16,6 @@ import java.util.SequencedMap;
  * deciding other rounds. A checkpoint's block sends them all, so they need no stored state.
  */
 final class AppliedMessages {
-    /** A block answers this many outcomes at once. */
-    private static final int MAX_IMMEDIATE_COUNT = 32;
-
     private static final long DELAY_MILLIS = 500;
 
     /** The postponed work that one block does, in pledges. */
@@ -29,13 +26,15 @@ final class AppliedMessages {
     private record Answer(Participation round, ParticipationEvent event, long timeMillis) {}
 
     private final Streams streams;
+    private final int maxImmediateCount;
     private final SequencedMap<Participation, Answer> postponed = new LinkedHashMap<>();
 
     // Of the executing block.
     private int outcomeCount;
     private boolean hasSentDue;
 
-    AppliedMessages(Streams streams) {
+    AppliedMessages(Streams streams, int maxImmediateCount) {
+        this.maxImmediateCount = maxImmediateCount;
         this.streams = streams;
     }
 
@@ -45,7 +44,7 @@ final class AppliedMessages {
             return;
         }
         Answer answer = new Answer(round, event, timeMillis);
-        if (++outcomeCount > MAX_IMMEDIATE_COUNT && !hasSentDue && canPostpone(answer)) {
+        if (++outcomeCount > maxImmediateCount && !hasSentDue && canPostpone(answer)) {
             postponed.put(round, answer);
         } else {
             sendAnswer(answer);

@@ -11,6 +11,8 @@ package dev.troth.core.escrow;
  * @param maxSharedWindowCount of the windows in which one resource has a shared pledge
  * @param maxSharedPledgeCount of one resource's live shared pledges
  * @param maxBlockWork see {@link WorkBudget}
+ * @param minCommonDeadlineRoundCount of the undecided rounds whose equal deadline is a common deadline
+ * @param maxImmediateAppliedCount of the outcomes that one block answers before it postpones Applied
  */
 public record EscrowLimits(
         long maxResourceBytes,
@@ -19,7 +21,22 @@ public record EscrowLimits(
         int maxWindowCount,
         int maxSharedWindowCount,
         int maxSharedPledgeCount,
-        long maxBlockWork) {
+        long maxBlockWork,
+        int minCommonDeadlineRoundCount,
+        int maxImmediateAppliedCount) {
     public static final EscrowLimits DEFAULT =
-            new EscrowLimits(512L << 20, 1L << 30, 128L << 20, 20_000, 5_000, 100_000, 20_000);
+            new EscrowLimits(512L << 20, 1L << 30, 128L << 20, 20_000, 5_000, 100_000, 20_000, 256, 32);
+
+    public EscrowLimits withBurstThresholds(int commonDeadlineRoundCount, int immediateAppliedCount) {
+        return new EscrowLimits(
+                maxResourceBytes,
+                maxPledgeBytes,
+                maxPendingBytes,
+                maxWindowCount,
+                maxSharedWindowCount,
+                maxSharedPledgeCount,
+                maxBlockWork,
+                commonDeadlineRoundCount,
+                immediateAppliedCount);
+    }
 }

@@ -61,7 +61,7 @@ final class EscrowRecorder {
         this.participations = participations;
         this.indexes = indexes;
         rounds = participations.getTable();
-        messages = new EscrowMessages(streams);
+        messages = new EscrowMessages(streams, resources.getLimits());
         locks = new LockScheduler(
                 resources,
                 (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)),

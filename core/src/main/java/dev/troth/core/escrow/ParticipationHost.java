@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 /** Holds every round that was announced to this organization, and records their participation events. */
 public final class ParticipationHost {
     private static final int RECENT_WINDOW_COUNT = 256;
-    private static final int MIN_COMMON_DEADLINE_ROUND_COUNT = 256;
 
     /** It precedes every valid id. */
     private static final String LOWEST_ROUND_ID = " : ";
@@ -60,6 +59,7 @@ public final class ParticipationHost {
     private final WriteOnceIndex<String, DecidedRoundRow> decided;
 
     private final long maxRoundBytes;
+    private final int minCommonDeadlineRoundCount;
     /** Of the undecided rounds, by home. */
     private final Map<String, RoundBudget> budgets = new HashMap<>();
 
@@ -85,6 +85,7 @@ public final class ParticipationHost {
         resourceIds = resources::getId;
         this.decidedCount = decidedCount;
         this.maxRoundBytes = maxRoundBytes;
+        minCommonDeadlineRoundCount = resources.getLimits().minCommonDeadlineRoundCount();
         decided = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
                 DecidedRoundRow.parser(),
@@ -217,12 +218,11 @@ public final class ParticipationHost {
     public boolean isCommonDeadline(long deadlineMillis) {
         int roundCount = 0;
         for (Participation round : getUndecidedFrom(deadlineMillis)) {
-            if (round.getTerms().getDeadlineMillis() != deadlineMillis
-                    || ++roundCount == MIN_COMMON_DEADLINE_ROUND_COUNT) {
+            if (round.getTerms().getDeadlineMillis() != deadlineMillis || ++roundCount == minCommonDeadlineRoundCount) {
                 break;
             }
         }
-        return roundCount == MIN_COMMON_DEADLINE_ROUND_COUNT;
+        return roundCount == minCommonDeadlineRoundCount;
     }
 
     /** Returns the estimated memory of the undecided rounds, without pledges. */

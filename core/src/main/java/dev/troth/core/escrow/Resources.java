@@ -163,6 +163,10 @@ public final class Resources {
         return new WorkBudget(limits.maxBlockWork());
     }
 
+    EscrowLimits getLimits() {
+        return limits;
+    }
+
     EnergyHistory getHistory() {
         return history;
     }

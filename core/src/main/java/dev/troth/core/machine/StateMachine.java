@@ -103,11 +103,10 @@ public final class StateMachine {
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
         dispatcher.fireTimers();
-        actors.escrow.sendPostponedAnswers(input.block.getCheckpoint());
+        sendPostponedMessages(dispatcher, input.block.getCheckpoint());
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
-        actors.rounds.getPostponedOutcomes().sendDueOutcomes(timeMillis, input.block.getCheckpoint());
         actors.rounds.getScheduler().endBlock();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
         EscrowOutput pledges = actors.escrow.endBlock();
@@ -180,6 +179,15 @@ public final class StateMachine {
 
     long getTimeMillis() {
         return timeMillis;
+    }
+
+    /** They release round windows and offer memory, so call it before {@link FlowController#sendUpdates}. */
+    private void sendPostponedMessages(Dispatcher dispatcher, boolean isCheckpoint) {
+        if (rules.has(Feature.POSTPONED_APPLIED)) {
+            actors.escrow.sendPostponedAnswers(isCheckpoint);
+            dispatcher.deliverLocalMessages();
+            actors.rounds.getPostponedOutcomes().sendDueOutcomes(timeMillis, isCheckpoint);
+        }
     }
 
     private void beginBlock(PreparedInput input) {

@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.OPERATOR;
@@ -7,6 +8,7 @@ import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createSubmit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
@@ -91,6 +93,36 @@ class AnnouncementsTest extends FlowScenario {
 
         assertThat(sentCount).isLessThan(1_000);
         assertThat(listAnnounced("east").indexOf("home:sooner")).isEqualTo(sentCount);
+    }
+
+    @Test
+    void sendsDeferredAnnouncementsWithThePostponedOutcomesThatOpenTheWindow() {
+        long deadlineMillis = START + HOUR / 2;
+        int roundCount = 256;
+        putResources(roundCount, "west:plant");
+        setBudget("east");
+        openRounds(
+                roundCount,
+                DAY_AHEAD.toBuilder()
+                        .setTargetKw(2)
+                        .setDeadlineMillis(deadlineMillis)
+                        .build());
+        federation.runFor(1_000);
+        federation.executeCommands(
+                "west",
+                AGENT,
+                listAnnounced("west").stream()
+                        .map(roundId -> createSubmit(roundId, createName(), createFirm("west:plant", 1)))
+                        .toList());
+        openRounds(3_000, DAY_AHEAD);
+        federation.runUntil(deadlineMillis - 1);
+        int announcedCount = listAnnounced("east").size();
+        federation.disableCheckpointsUntil(deadlineMillis + 5_000);
+        federation.isolate("west", deadlineMillis + 5_000);
+
+        federation.runUntil(deadlineMillis + 440);
+
+        assertThat(listAnnounced("east").size()).isGreaterThan(announcedCount);
     }
 
     private int openRounds(int count, RoundTerms terms) {

@@ -22,6 +22,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -72,7 +73,7 @@ final class ClosingWorkload {
     private final List<Step> steps = new ArrayList<>();
     private int pledgeCount;
 
-    ClosingWorkload(long seed) {
+    ClosingWorkload(long seed, EscrowLimits limits) {
         random = new SplittableRandom(seed);
         hasOlderVersions = drawChance(30);
         sharedPercent = choose(List.of(30, 75, 100));
@@ -80,6 +81,7 @@ final class ClosingWorkload {
         federation = new TestFederation(
                 random.nextLong(),
                 hasOlderVersions ? Rules.VERSION_1 : Rules.NEWEST,
+                limits,
                 Stream.concat(NEWEST_IDS.stream(), OLDER_IDS.stream().filter(_ -> hasOlderVersions))
                         .toArray(String[]::new));
         for (TestOrganization organization : federation.getOrganizations()) {

@@ -22,6 +22,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -53,8 +54,13 @@ final class ContingencyWorkload {
     private int pledgeCount;
 
     ContingencyWorkload(long seed) {
+        this(seed, EscrowLimits.DEFAULT);
+    }
+
+    ContingencyWorkload(long seed, EscrowLimits limits) {
         random = new SplittableRandom(seed);
-        federation = new TestFederation(random.nextLong(), Rules.NEWEST, ORGANIZATION_IDS.toArray(String[]::new));
+        federation =
+                new TestFederation(random.nextLong(), Rules.NEWEST, limits, ORGANIZATION_IDS.toArray(String[]::new));
     }
 
     void run() {

@@ -13,6 +13,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -33,6 +34,10 @@ abstract class FlowScenario extends Scenario {
 
     FlowScenario(Rules rules) {
         super(rules);
+    }
+
+    FlowScenario(Rules rules, EscrowLimits limits) {
+        super(rules, limits);
     }
 
     void setBudget(String organizationId) {

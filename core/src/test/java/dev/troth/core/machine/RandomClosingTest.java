@@ -4,6 +4,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Checks the closing of rules version 4 against its specification. {@link Seeds} has the options for a longer run. */
@@ -29,9 +31,23 @@ class RandomClosingTest {
 
     @Test
     void decidesCorrectlyAndInTime() {
+        checkSeeds(400, seed -> new ClosingWorkload(seed, EscrowLimits.DEFAULT));
+    }
+
+    @Test
+    void decidesCorrectlyAndInTimeAtCommonDeadlines() {
+        checkSeeds(100, seed -> {
+            var workload = new ClosingWorkload(seed, TestFederation.BURST_LIMITS);
+            // A checkpoint sends every postponed message.
+            workload.federation.disableCheckpointsUntil(seed % 2 == 0 ? 0 : Requests.START + 26_000);
+            return workload;
+        });
+    }
+
+    private static void checkSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
-        Seeds.checkAll(400, seed -> {
-            var workload = new ClosingWorkload(seed);
+        Seeds.checkAll(seedCount, seed -> {
+            ClosingWorkload workload = createWorkload.apply(seed);
             workload.run();
             Promises.checkAll(workload.federation);
             for (String roundId : workload.roundIds) {

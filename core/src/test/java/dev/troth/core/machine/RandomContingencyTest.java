@@ -10,6 +10,7 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundEvent;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -17,9 +18,23 @@ import org.junit.jupiter.api.Test;
 class RandomContingencyTest {
     @Test
     void keepsEveryPromiseAfterTheDecision() {
+        checkSeeds(ContingencyWorkload::new);
+    }
+
+    @Test
+    void keepsEveryPromiseAfterACommonDeadline() {
+        checkSeeds(seed -> {
+            var workload = new ContingencyWorkload(seed, TestFederation.BURST_LIMITS);
+            // A checkpoint sends every postponed message.
+            workload.federation.disableCheckpointsUntil(seed % 2 == 0 ? 0 : DEADLINE + 16_000);
+            return workload;
+        });
+    }
+
+    private static void checkSeeds(LongFunction<ContingencyWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         Seeds.checkAll(100, seed -> {
-            var workload = new ContingencyWorkload(seed);
+            ContingencyWorkload workload = createWorkload.apply(seed);
             workload.run();
             TestFederation federation = workload.federation;
             assertThat(Promises.checkHistory(federation, UnaryOperator.identity())

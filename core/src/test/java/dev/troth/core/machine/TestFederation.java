@@ -43,6 +43,9 @@ import java.util.function.UnaryOperator;
 final class TestFederation {
     static final String SCRIPTED = "scripted";
 
+    /** Every deadline is a common one, and every outcome is part of a burst. */
+    static final EscrowLimits BURST_LIMITS = EscrowLimits.DEFAULT.withBurstThresholds(1, 0);
+
     /** From soon enough for most rounds to have the new version, to about an organization's last block. */
     private static final List<Integer> MAX_UPGRADE_HEIGHTS = List.of(15, 50, 150);
 
