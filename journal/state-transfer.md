@@ -58,11 +58,33 @@ The second history also has more live state: twice the resources, and its commit
 Sixty random seeds missed two planted bugs: a copy that overwrites newer rows, and a start that keeps an incomplete store. `StateTransferTest` catches both,
 in `copyDoesNotReplaceARowThatALaterBlockHasChanged` and `powerLossAtEachDiskOperationLosesNothing`.
 
+## Sources that restart or pause
+
+At first a snapshot lived only in its source's process, and the receiver exited after 30 s of silence. The simulation allowed that exit, as if it cost only time.
+It does not: a restart beside a dead member needs an operator. With one member dead, a pause of either survivor, or an earlier restart of the
+surviving source, stopped the group. A rolling restart also discarded the copy.
+
+| Option | Verdict |
+| --- | --- |
+| Install a newer checkpoint in the running process | Not built. It has answered requests, and a skipped block may hold its forwarded commands |
+| Read the restarted source's current rows | Wrong if the receiver lags: it would find a name that a later block binds |
+| RocksDB checkpoints | Not built. One must exist before anybody asks, so every checkpoint would pay for a flush |
+| **An undo log of the history rows that change after the checkpoint** | Packs need only their count. Without a reader, a source only keeps the changed keys of its last checkpoints. With one, a checkpoint costs a further synced write |
+
+Silence now counts only while another replica could replace the sources, and in renewal intervals, which a pause of the receiver does not advance.
+A lease also lasts for 30 checkpoints, so it cannot end while the group needs the receiver's signature. It must end at some time, since the receiver may be dead.
+The simulation again fails on the exit, unless a test expects it.
+
+## Rows that rest on checksums
+
+Verifying one history row needs a Merkle tree, which [state-digest.md](state-digest.md) rejects. Refusing a single source would stop a group of three at one fault, which the transfer
+is meant to tolerate. The feeds cannot join the digest, because an upgraded replica lacks rows that a rebuilt one has. Deriving them needs every block's execution. Comparing the feeds of two sources was not tried.
+
 ## Costs and limits
 
 - A history that is all live state moves about three times the bytes: the state, and then inputs and events, where execution needed only the inputs.
-- A restart during the copy of the rows starts that copy again. The blocks' copy continues.
-- The feeds are in no digest, because replicas' rows can differ. A source's wrong feed row with a valid checksum is copied.
+  Choosing the cheaper way needs both sizes, which no replica tracks. That was not tried.
+- The receiver's restart during the copy of the rows starts that copy again. The blocks' copy continues.
 - `troth backup restore` still replays the backup in order to verify it.
 
 ## Moving history out later

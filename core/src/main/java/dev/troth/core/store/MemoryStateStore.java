@@ -46,10 +46,13 @@ public final class MemoryStateStore implements StateStore, StateSnapshot {
     }
 
     @Override
-    public synchronized MemoryStateStore openSnapshot() {
+    public synchronized MemoryStateStore openSnapshot(long packCount) {
         var copy = new MemoryStateStore();
         copy.values.putAll(values);
-        copy.packs.addAll(packs);
+        copy.packs.addAll(packs.subList(0, Math.toIntExact(packCount)));
+        packs.stream()
+                .skip(packCount)
+                .forEach(pack -> Packs.visitEntries(pack, entry -> copy.values.remove(entry.key())));
         return copy;
     }
 

@@ -7,7 +7,8 @@ public interface StateStore extends StateReader, AutoCloseable {
     /** Writes {@code rows} atomically. After power loss, the store holds some prefix of the completed writes. */
     void write(List<EncodedRow> rows);
 
-    StateSnapshot openSnapshot();
+    /** Returns the current rows, and the first {@code packCount} packs. */
+    StateSnapshot openSnapshot(long packCount);
 
     /** Deletes every row and pack, atomically. No snapshot may be open. */
     void clear();

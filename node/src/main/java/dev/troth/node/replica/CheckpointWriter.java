@@ -102,9 +102,8 @@ final class CheckpointWriter {
     private void storeRows(Checkpoint checkpoint, List<RowSource> projectionChanges) {
         List<EncodedRow> rows = new ArrayList<>(checkpoint.getRows());
         projectionChanges.forEach(changes -> changes.encodeRows(rows::add));
-        transfer.getStore().write(rows);
         long height = checkpoint.getHeight();
-        transfer.onCheckpointStored(height);
+        transfer.storeCheckpoint(height, rows);
         storedHeight = height;
 
         stages.publish().execute(() -> projections.forEach(projection -> projection.onStored(height)));

@@ -151,8 +151,8 @@ public final class RocksStateStore implements StateStore {
     }
 
     @Override
-    public synchronized StateSnapshot openSnapshot() {
-        return runOperation("read", () -> new RocksSnapshot(database.getSnapshot(), packs.getPackCount()));
+    public synchronized StateSnapshot openSnapshot(long packCount) {
+        return runOperation("read", () -> new RocksSnapshot(database.getSnapshot(), packCount));
     }
 
     @Override

@@ -157,8 +157,8 @@ final class ReadThroughStore implements StateStore {
 
     /** Requires {@link #isComplete}. */
     @Override
-    public StateSnapshot openSnapshot() {
-        return local.openSnapshot();
+    public StateSnapshot openSnapshot(long packCount) {
+        return local.openSnapshot(packCount);
     }
 
     @Override

@@ -22,8 +22,6 @@ import java.util.function.BiConsumer;
  * otherwise one replica's wrong row would get this replica's signature too, and so a majority. Thread-safe.
  */
 final class RemoteSnapshot {
-    static final Duration TIMEOUT = Duration.ofSeconds(30);
-
     private static final Duration MIN_COMPARISON_TIMEOUT = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long MAX_CACHED_BYTES = 16 << 20;
@@ -98,7 +96,7 @@ final class RemoteSnapshot {
 
     void requireSource() {
         if (sources.isExhausted()) {
-            throw haltReplica("every source has restarted, or has been silent for " + TIMEOUT.toSeconds() + " s");
+            throw haltReplica("every source has lost that checkpoint, or is silent while another replica is connected");
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.troth.node.transfer;
 
+import dev.troth.core.digest.StateParts;
 import dev.troth.core.digest.StoredSum;
+import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.store.StateSnapshot;
 import dev.troth.proto.Certificate;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
@@ -23,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetainedSnapshots {
     private static final int MIN_SNAPSHOT_COUNT = 2;
-    private static final Duration LEASE = RemoteSnapshot.TIMEOUT.multipliedBy(2);
+    private static final Duration LEASE = Duration.ofMinutes(1);
+
+    /** A durable snapshot's lease also lasts for this many checkpoints, so it does not end while the group needs its reader. */
+    private static final int LEASE_CHECKPOINT_COUNT = 30;
 
     private static final class Entry {
         /** Null until the checkpoint is stored. */
@@ -31,19 +37,29 @@ final class RetainedSnapshots {
 
         volatile @Nullable Certificate nextCertificate;
         volatile long leaseEndNanos;
+        volatile boolean hasLiveState = true;
+        final AtomicInteger unreadCheckpointCount = new AtomicInteger();
+
+        // Guarded by the monitor of the enclosing object.
+        boolean isDurable;
+
+        /** The history rows that later checkpoints have written, and that the {@link UndoLog} may lack. */
+        final List<byte[]> changedKeys = new ArrayList<>();
 
         Entry(long nowNanos) {
             leaseEndNanos = nowNanos;
         }
     }
 
+    private final ReadThroughStore store;
     private final LongSupplier nanoClock;
     private final NavigableMap<Long, Entry> entriesByHeight = new ConcurrentSkipListMap<>();
 
     /** A read holds the read lock, so that its snapshot stays open. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
-    RetainedSnapshots(LongSupplier nanoClock) {
+    RetainedSnapshots(ReadThroughStore store, LongSupplier nanoClock) {
+        this.store = store;
         this.nanoClock = nanoClock;
     }
 
@@ -56,20 +72,62 @@ final class RetainedSnapshots {
         entriesByHeight.put(height, new Entry(nanoClock.getAsLong()));
     }
 
-    /** Call it when {@code store} holds the checkpoint at {@code height}, and before its next write. */
-    void retainSnapshot(long height, ReadThroughStore store) {
+    /** Call it when the store holds the checkpoint at {@code height}, and before its next write. */
+    void retainSnapshot(long height) {
         Entry entry = entriesByHeight.get(height);
         if (entry != null && store.isComplete()) {
-            entry.snapshot = store.openSnapshot();
+            entry.snapshot = store.openSnapshot(store.getPackCount());
         } else {
             entriesByHeight.remove(height);
+        }
+    }
+
+    /** Opens the snapshots that an earlier process made durable. Call it after the loaded checkpoint is retained. */
+    synchronized void restoreSnapshots() {
+        for (UndoLog log : UndoLog.listLogs(store)) {
+            Entry entry = entriesByHeight.computeIfAbsent(
+                    log.height(), _ -> new Entry(nanoClock.getAsLong() + LEASE.toNanos()));
+            entry.isDurable = true;
+            if (entry.snapshot == null) {
+                entry.hasLiveState = false;
+                entry.snapshot = log.openSnapshot();
+            }
+        }
+    }
+
+    /** Call it before the store receives a checkpoint's {@code rows}. */
+    synchronized void recordChanges(List<EncodedRow> rows) {
+        List<byte[]> keys = rows.stream()
+                .map(EncodedRow::key)
+                .filter(StateParts::isHistoryRow)
+                .toList();
+        entriesByHeight.forEach((height, entry) -> {
+            StateSnapshot snapshot = entry.snapshot;
+            if (snapshot != null && entry.isDurable) {
+                new UndoLog(store, height).saveRows(snapshot, keys);
+            } else if (snapshot != null) {
+                entry.changedKeys.addAll(keys);
+            }
+        });
+    }
+
+    /** Makes the history of the snapshot at {@code height}, if there is one, survive a restart. */
+    synchronized void makeDurable(long height) {
+        Entry entry = entriesByHeight.get(height);
+        StateSnapshot snapshot = entry == null ? null : entry.snapshot;
+        if (entry != null && snapshot != null && !entry.isDurable) {
+            var log = new UndoLog(store, height);
+            log.saveRows(snapshot, entry.changedKeys);
+            log.markComplete(snapshot.getPackCount());
+            entry.changedKeys.clear();
+            entry.isDurable = true;
         }
     }
 
     List<StateOffer> listOffers() {
         List<StateOffer> offers = new ArrayList<>();
         entriesByHeight.forEach((height, entry) -> {
-            StoredSum stored = readSnapshot(height, StoredSum::readFrom);
+            StoredSum stored = readSnapshot(height, /* needsLiveState= */ true, StoredSum::readFrom);
             Certificate certificate = entry.nextCertificate;
             if (stored != null) {
                 StateOffer.Builder offer = StateOffer.newBuilder()
@@ -81,44 +139,53 @@ final class RetainedSnapshots {
         return offers;
     }
 
-    /** Renews the snapshot's lease. Returns null if there is none at {@code height}. */
-    <T> @Nullable T readSnapshot(long height, Function<StateReader, @Nullable T> reader) {
+    /** Renews the snapshot's lease. Returns null if there is none at {@code height}, or it has lost the needed live state in a restart. */
+    <T> @Nullable T readSnapshot(long height, boolean needsLiveState, Function<StateReader, @Nullable T> reader) {
         lock.readLock().lock();
         try {
             Entry entry = entriesByHeight.get(height);
             StateSnapshot snapshot = entry == null ? null : entry.snapshot;
-            if (entry == null || snapshot == null) {
+            if (entry == null || snapshot == null || (needsLiveState && !entry.hasLiveState)) {
                 return null;
             }
             entry.leaseEndNanos = nanoClock.getAsLong() + LEASE.toNanos();
+            entry.unreadCheckpointCount.set(0);
             return reader.apply(snapshot);
         } finally {
             lock.readLock().unlock();
         }
     }
 
-    void closeExpiredSnapshots() {
+    /** Call it once for each stored checkpoint. */
+    synchronized void closeExpiredSnapshots() {
+        entriesByHeight.values().forEach(entry -> entry.unreadCheckpointCount.incrementAndGet());
         entriesByHeight.descendingMap().entrySet().stream()
                 .filter(entry -> entry.getValue().snapshot != null)
                 .skip(MIN_SNAPSHOT_COUNT)
                 .filter(entry -> nanoClock.getAsLong() - entry.getValue().leaseEndNanos >= 0)
+                .filter(entry -> !entry.getValue().isDurable
+                        || entry.getValue().unreadCheckpointCount.get() >= LEASE_CHECKPOINT_COUNT)
                 .forEach(entry -> closeSnapshot(entry.getKey()));
     }
 
-    void closeAllSnapshots() {
+    synchronized void closeAllSnapshots() {
         entriesByHeight.keySet().forEach(this::closeSnapshot);
     }
 
     private void closeSnapshot(long height) {
+        Entry entry;
         lock.writeLock().lock();
         try {
-            Entry entry = entriesByHeight.remove(height);
+            entry = entriesByHeight.remove(height);
             StateSnapshot snapshot = entry == null ? null : entry.snapshot;
             if (snapshot != null) {
                 snapshot.close();
             }
         } finally {
             lock.writeLock().unlock();
+        }
+        if (entry != null && entry.isDurable) {
+            new UndoLog(store, height).deleteRows();
         }
     }
 }

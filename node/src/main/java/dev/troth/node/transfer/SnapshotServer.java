@@ -87,12 +87,20 @@ final class SnapshotServer {
     }
 
     private StateResult evaluateQuery(StateQuery query) {
-        StateResult result = query.getOffers()
-                ? listOffers()
-                : snapshots.readSnapshot(query.getHeight(), store -> ResultBuilder.evaluateQuery(store, query));
+        StateResult result = query.getOffers() ? listOffers() : readSnapshot(query);
         return result != null
                 ? result
                 : StateResult.newBuilder().setUnavailable(true).build();
+    }
+
+    private @Nullable StateResult readSnapshot(StateQuery query) {
+        if (!query.hasLookup()) {
+            snapshots.makeDurable(query.getHeight());
+        }
+        boolean needsLiveState = query.getScan().getRangesList().stream()
+                .anyMatch(range -> !TransferRanges.isDeferred(range.getStart().toByteArray()));
+        return snapshots.readSnapshot(
+                query.getHeight(), needsLiveState, store -> ResultBuilder.evaluateQuery(store, query));
     }
 
     private @Nullable StateResult listOffers() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas that retain one checkpoint, and whether each answers. Thread-safe. */
@@ -16,6 +17,8 @@ final class SourceSet {
 
     /** A change of source discards a partly received row, and one response can occupy a narrow link for seconds. */
     private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final int MAX_UNANSWERED_INTERVAL_COUNT = 30;
 
     private static final class Source {
         long heardNanos;
@@ -29,16 +32,27 @@ final class SourceSet {
 
     private final LongSupplier nanoClock;
     private final SourceClient client;
+    private final Supplier<List<String>> connectedIds;
     private final long height;
     private final Map<String, Source> sourcesById = new LinkedHashMap<>();
     private long renewedNanos;
 
+    /** Counts renewal intervals and not time, which also passes while this process is paused. */
+    private int unansweredIntervalCount;
+
     /** @param sourceIds in the order of preference */
-    SourceSet(LongSupplier nanoClock, SourceClient client, long height, List<String> sourceIds) {
+    SourceSet(
+            LongSupplier nanoClock,
+            SourceClient client,
+            Supplier<List<String>> connectedIds,
+            long height,
+            List<String> sourceIds) {
         this.nanoClock = nanoClock;
         this.client = client;
+        this.connectedIds = connectedIds;
         this.height = height;
-        renewedNanos = nanoClock.getAsLong();
+        // The first renewal is due at once, because it makes each source's snapshot durable.
+        renewedNanos = nanoClock.getAsLong() - RENEWAL_INTERVAL_NANOS;
         sourceIds.forEach(id -> sourcesById.put(id, new Source(renewedNanos)));
     }
 
@@ -70,6 +84,7 @@ final class SourceSet {
         Source source = sourcesById.get(sourceId);
         if (source != null) {
             source.heardNanos = nanoClock.getAsLong();
+            unansweredIntervalCount = 0;
         }
     }
 
@@ -99,9 +114,9 @@ final class SourceSet {
                 : responsiveIds.stream().findFirst().orElse(null);
     }
 
-    /** Returns whether every source has lost the checkpoint, or is silent for {@link RemoteSnapshot#TIMEOUT}. */
+    /** Returns whether every source has lost the checkpoint, or has long been silent while another replica could replace it. */
     synchronized boolean isExhausted() {
-        return getMinSilenceNanos() >= RemoteSnapshot.TIMEOUT.toNanos();
+        return sourcesById.isEmpty() || unansweredIntervalCount >= MAX_UNANSWERED_INTERVAL_COUNT;
     }
 
     /** Repeats overdue requests, and renews the leases. Call it periodically. */
@@ -111,6 +126,9 @@ final class SourceSet {
             return;
         }
         renewedNanos = nanoClock.getAsLong();
+        if (!sourcesById.keySet().containsAll(connectedIds.get())) {
+            unansweredIntervalCount++;
+        }
         new LinkedHashMap<>(sourcesById).forEach((id, source) -> {
             source.isSlow &= !source.renewal.isDone();
             if (source.renewal.isDone()) {

@@ -69,7 +69,7 @@ public final class StateTransfer {
         this.minSkippedBlockCount = minSkippedBlockCount;
         executor = environment.createExecutor("state-transfer");
         store = new ReadThroughStore(environment.openStateStore());
-        snapshots = new RetainedSnapshots(environment::getMonotonicNanos);
+        snapshots = new RetainedSnapshots(store, environment::getMonotonicNanos);
         client = new SourceClient(environment, links);
         nextAttemptNanos = environment.getMonotonicNanos();
     }
@@ -87,7 +87,8 @@ public final class StateTransfer {
     public void start(@Nullable ChainState loadedState, Supplier<List<Certificate>> keyHistory) {
         if (loadedState != null) {
             onCheckpointCertified(loadedState, null);
-            snapshots.retainSnapshot(loadedState.getHeight(), store);
+            snapshots.retainSnapshot(loadedState.getHeight());
+            snapshots.restoreSnapshots();
         }
         var server = new SnapshotServer(environment, links, snapshots, keyHistory);
         links.register(GroupChannel.STATE_TRANSFER, (senderId, bytes) -> {
@@ -111,9 +112,11 @@ public final class StateTransfer {
         }
     }
 
-    /** Call it before the next checkpoint is written. */
-    public void onCheckpointStored(long height) {
-        snapshots.retainSnapshot(height, store);
+    /** Writes the checkpoint at {@code height}. Calls must be serial. */
+    public void storeCheckpoint(long height, List<EncodedRow> rows) {
+        snapshots.recordChanges(rows);
+        store.write(rows);
+        snapshots.retainSnapshot(height);
         snapshots.closeExpiredSnapshots();
     }
 
@@ -159,7 +162,11 @@ public final class StateTransfer {
         List<String> sourceIds = new ArrayList<>(selection.sourceIds());
         Collections.shuffle(sourceIds, environment.getRandom());
         var selected = new SourceSet(
-                environment::getMonotonicNanos, client, selection.certified().height(), sourceIds);
+                environment::getMonotonicNanos,
+                client,
+                links::getConnectedReplicaIds,
+                selection.certified().height(),
+                sourceIds);
         sources = selected;
         LOGGER.info("Downloading the live state: height={} replicas={}", selected.getHeight(), sourceIds);
         var download = new LiveStateDownload(executor, selected, selection.certified());

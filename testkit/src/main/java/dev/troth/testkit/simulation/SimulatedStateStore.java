@@ -54,8 +54,8 @@ final class SimulatedStateStore implements StateStore, StateSnapshot {
     }
 
     @Override
-    public StateSnapshot openSnapshot() {
-        return new SimulatedStateStore(rows.openSnapshot(), _ -> {}, () -> {});
+    public StateSnapshot openSnapshot(long packCount) {
+        return new SimulatedStateStore(rows.openSnapshot(packCount), _ -> {}, () -> {});
     }
 
     @Override

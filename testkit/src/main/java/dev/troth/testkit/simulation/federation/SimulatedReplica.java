@@ -40,6 +40,7 @@ final class SimulatedReplica {
     private ReplicaConfig config;
     private @Nullable Program program;
     private Runnable installationListener = () -> {};
+    private boolean mayLoseHistorySources;
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
@@ -140,6 +141,10 @@ final class SimulatedReplica {
     /** {@code listener} runs once, inside the process, when it has next installed the state of another replica. */
     void setInstallationListener(Runnable listener) {
         installationListener = listener;
+    }
+
+    void allowHaltWithoutHistorySource() {
+        mayLoseHistorySources = true;
     }
 
     /** Allows the running process to halt on a corrupt Raft log. */
@@ -249,7 +254,7 @@ final class SimulatedReplica {
         connectionResets.values().forEach(Runnable::run);
     }
 
-    /** A full disk, a damaged Raft log and the loss of every source of a history copy are the only faults within the model that may halt a replica. A supervisor then restarts it. */
+    /** A full disk and a damaged Raft log are the only faults within the model that may halt a replica. A supervisor then restarts it. */
     private void onHalted(Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SimulatedStorage.DiskFullException) {
@@ -257,8 +262,9 @@ final class SimulatedReplica {
                 context.schedule(RESTART_DELAY, this::start);
                 return;
             }
-            if (cause instanceof RecoverableCorruptionException
-                    && String.valueOf(cause.getMessage()).contains("every source has restarted")) {
+            if (mayLoseHistorySources
+                    && cause instanceof RecoverableCorruptionException
+                    && String.valueOf(cause.getMessage()).contains("every source has")) {
                 context.recordStep("replica.halt_without_history_source", this);
                 context.schedule(RESTART_DELAY, this::start);
                 return;

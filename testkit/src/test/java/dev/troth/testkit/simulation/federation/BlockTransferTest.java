@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.ArchivedBlock;
@@ -18,23 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Blocks reach a replica over any link, in a small multiple of the time and the bytes that they need. */
 class BlockTransferTest extends TwoOrganizationScenario {
-    /** From version 4, a replica without a checkpoint fetches the state instead of the inputs. {@link StateTransferTest} covers that. */
-    @Override
-    Rules getRules() {
-        return Rules.VERSION_3;
-    }
-
     @ParameterizedTest
     @CsvSource({
         "256000, 1, true",
         "256000, 1000, true",
         "2000000, 1, true",
         "2000000, 300, true",
-        "100000000, 1000, true",
-        "256000, 1, false",
-        "256000, 1000, false",
-        "2000000, 300, false",
-        "100000000, 1, false"
+        "100000000, 1000, true"
     })
     void drainsOverANarrowOrDistantLink(long bitsPerSecond, long roundTripMillis, boolean keepsCheckpoint) {
         SimulatedReplica leader = participant.findLeader();

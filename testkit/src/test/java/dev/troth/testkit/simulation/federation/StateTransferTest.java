@@ -33,11 +33,14 @@ import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica without state votes after it has the live state, and ends with a verified copy of everything. */
 class StateTransferTest extends ArchiveDamageScenario {
@@ -50,6 +53,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     private boolean dropsRaftMessages;
     private long maxReportedArchivedHeight;
     private long transferredBytes;
+    private long transferredBlockBytes;
     private SimulatedMachine lastScannedMachine;
 
     @Override
@@ -81,11 +85,8 @@ class StateTransferTest extends ArchiveDamageScenario {
         installWithoutHistory();
         Runnable restart = sources.getFirst().beginOutage(SimulatedMachine::crash);
         simulation.runFor(ofSeconds(2));
-        call(home.findLeader(), openRound("second", 1, ofSeconds(5)));
-        simulation.runFor(ofSeconds(1));
 
-        assertRefused(receiver, submit("org-1:second", "old", "org-2:plant"), ErrorCode.ERROR_CODE_ID_CONFLICT);
-        call(receiver, submit("org-1:second", "new", "org-2:plant"));
+        assertReceiverKeepsNamesUnique();
         simulation.runFor(ofSeconds(6));
 
         assertThat(call(receiver, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
@@ -230,26 +231,134 @@ class StateTransferTest extends ArchiveDamageScenario {
         sources.stream()
                 .filter(source -> source.getMachine().equals(lastScannedMachine))
                 .forEach(SimulatedReplica::decommission);
-        dropsPackRequests = false;
-        dropsRepairRequests = false;
 
-        waitUntilReady(participant);
-
-        assertThat(countInstallations()).isOne();
-        StateDigestCheck.checkStore(context, receiver);
+        assertCopyCompletesWithoutRestart();
     }
 
     @Test
-    void beginsAgainAfterEverySourceHasRestarted() {
+    void continuesAfterEverySourceHasRestartedAndOneHasDied() {
         installWithoutHistory();
         appendCheckpoint();
-        for (SimulatedReplica source : sources) {
-            source.beginOutage(SimulatedMachine::crash).run();
-            simulation.runFor(ofSeconds(3));
-        }
+        restartSources();
+        sources.getLast().decommission();
+        simulation.runFor(ofSeconds(40));
+
+        assertReceiverKeepsNamesUnique();
+        assertCopyCompletesWithoutRestart();
+    }
+
+    @Test
+    void restartedSourceServesTheInstalledCheckpointAndNotItsCurrentRows() {
+        // The receiver executes these blocks, and copies the rows, only after the restarts.
+        receiver.setInstallationListener(
+                () -> receiver.getMachine().stallThreads(Set.of("state-transfer", "prepare")::contains, ofSeconds(28)));
+        restartWithEmptyDisk();
+        simulation.runUntil("the state is installed", () -> countInstallations() == 1, ofSeconds(3));
+        acknowledgeEffect();
+        call(home.findLeader(), openRound("later", 1, ofSeconds(2)));
+        simulation.runFor(ofSeconds(1));
+        call(sources.getFirst(), submit("org-1:later", "later", "org-2:plant"));
+        appendCheckpoint();
+        appendCheckpoint();
+        restartSources();
+
+        assertCopyCompletesWithoutRestart();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAfterALongPauseBesideADeadMember(boolean pausesReceiver) {
+        installWithoutHistory();
+        appendCheckpoint();
+        appendCheckpoint();
+        sources.getLast().decommission();
+        SimulatedMachine paused = (pausesReceiver ? receiver : sources.getFirst()).getMachine();
+        paused.pause();
+        context.schedule(ofSeconds(90), paused::resume);
+        simulation.runFor(ofSeconds(110));
+
+        assertReceiverKeepsNamesUnique();
+        assertCopyCompletesWithoutRestart();
+    }
+
+    @Test
+    void sourcesDeleteTheirUndoRowsAfterTheCopy() {
+        installWithoutHistory();
+        acknowledgeEffect();
+        appendCheckpoint();
+        sources.getFirst().beginOutage(SimulatedMachine::losePower).run();
+        assertCopyCompletes();
+        assertThat(sources).allMatch(source -> countLocalRows(source) > 1);
+
+        expireLeases();
+
+        assertThat(sources).allMatch(source -> countLocalRows(source) == 0);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void exitsAndBeginsAgainIfItsLeasesExpireDuringAPause() {
+        installWithoutHistory();
+        receiver.allowHaltWithoutHistorySource();
+        receiver.getMachine().pause();
+        expireLeases();
+        receiver.getMachine().resume();
 
         assertCopyCompletes();
         assertThat(context.getCounters()).containsKey("replica.halt_without_history_source");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void copiesAFeedRowThatItsSourceHasWrongWithAValidChecksum() {
+        // The effect feed's count.
+        sources.forEach(source -> writeRow(source, new EncodedRow(new byte[] {0x61}, new byte[Long.BYTES])));
+        restartWithEmptyDisk();
+        assertCopyCompletes();
+
+        assertThat(call(receiver, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
+                        .getEffectsList())
+                .isEmpty();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void readsAWrongHistoryRowOfItsOnlySourceBeforeTheCopyIsVerified() {
+        EncodedRow row = Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
+        writeRow(sources.getFirst(), row);
+        installWithoutHistory();
+        sources.getLast().decommission();
+
+        assertThat(receiver.getStateReader().get(row.key())).isEqualTo(row.value());
+    }
+
+    @Test
+    void completesTheCopyAcrossAKeyRotationAndARestart() {
+        installWithoutHistory();
+        rotateKeys();
+        assertReceiverKeepsNamesUnique();
+        appendCheckpoint();
+        appendCheckpoint();
+        installWithoutHistory();
+        dropsPackRequests = false;
+        appendCheckpoint();
+        receiver.beginOutage(SimulatedMachine::losePower).run();
+        simulation.runFor(ofSeconds(3));
+
+        assertCopyCompletes();
+    }
+
+    @Test
+    void twoReplicasCopyFromTheThird() {
+        installWithoutHistory();
+        Runnable restart = sources.getLast().beginOutage(SimulatedMachine::crash);
+        sources.getLast().getMachine().getStorage().erase();
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+
+        assertReceiverKeepsNamesUnique();
+        assertCopyCompletes();
+        assertThat(countInstallations()).isEqualTo(2);
     }
 
     @Test
@@ -360,6 +469,24 @@ class StateTransferTest extends ArchiveDamageScenario {
         assertCopyCompletes();
     }
 
+    @Test
+    @Tag("known-issue")
+    void sendsOverTwiceTheInputsIfTheHistoryIsAllLiveState() {
+        call(sources.getFirst(), putResource("large", createLargeTerms().toBuilder()));
+        appendBlocks(40);
+        appendCheckpoint();
+        appendCheckpoint();
+        long inputBytes = LongStream.rangeClosed(1, participant.getCertifiedHeight())
+                .map(height ->
+                        receiver.getHistory().readBlock(height).getBlock().size())
+                .sum();
+
+        restartWithEmptyDisk();
+        assertCopyCompletes();
+
+        assertThat(transferredBytes + transferredBlockBytes).isGreaterThan(2 * inputBytes);
+    }
+
     private void installWithoutHistory() {
         dropsPackRequests = true;
         dropsRepairRequests = true;
@@ -375,6 +502,41 @@ class StateTransferTest extends ArchiveDamageScenario {
         getStorage().erase();
         maxReportedArchivedHeight = 0;
         restart.run();
+    }
+
+    private void restartSources() {
+        for (SimulatedReplica source : sources) {
+            source.beginOutage(SimulatedMachine::losePower).run();
+            simulation.runFor(ofSeconds(3));
+        }
+    }
+
+    private void expireLeases() {
+        for (int count = 0; count < 32; count++) {
+            simulation.runFor(ofSeconds(7));
+            call(sources.getFirst(), putResource("expiry-" + count));
+        }
+    }
+
+    private static int countLocalRows(SimulatedReplica replica) {
+        return replica.getStateReader()
+                .scan(new byte[] {0x7E}, new byte[] {0x7F}, Integer.MAX_VALUE)
+                .size();
+    }
+
+    private void assertReceiverKeepsNamesUnique() {
+        call(home.findLeader(), openRound("second", 1, ofSeconds(5)));
+        simulation.runFor(ofSeconds(1));
+        assertRefused(receiver, submit("org-1:second", "old", "org-2:plant"), ErrorCode.ERROR_CODE_ID_CONFLICT);
+        call(receiver, submit("org-1:second", "new", "org-2:plant"));
+    }
+
+    private void assertCopyCompletesWithoutRestart() {
+        dropsPackRequests = false;
+        dropsRepairRequests = false;
+        waitUntilReady(participant);
+        assertThat(countInstallations()).isOne();
+        StateDigestCheck.checkStore(context, receiver);
     }
 
     private void acknowledgeEffect() {
@@ -435,6 +597,7 @@ class StateTransferTest extends ArchiveDamageScenario {
         int code = frame.byteAt(0);
         if (!sender.equals(receiver.getMachine())) {
             transferredBytes += code == GroupChannel.STATE_TRANSFER.getCode() ? frame.size() : 0;
+            transferredBlockBytes += code == GroupChannel.BLOCK_TRANSFER.getCode() ? frame.size() : 0;
             return dropsRaftMessages && code == GroupChannel.RAFT.getCode() && target.equals(receiver.getMachine());
         }
         if (code == GroupChannel.RAFT.getCode()) {
