@@ -310,6 +310,30 @@ class BlockArchiveTest {
                         .hasMessageContaining(field));
     }
 
+    @Test
+    void completeHeightStaysBelowAGapOfSeveralSegmentsAcrossReopenings() {
+        appendThrough(1);
+        try (BlockArchive archive = openArchive()) {
+            archive.skipTo(13);
+            archive.append(BLOCKS.getLast());
+            archive.sync();
+        }
+        List<Long> missingHeights = new ArrayList<>(List.of(7L, 2L, 3L, 4L, 12L, 5L, 6L, 8L, 9L, 10L, 11L, 13L));
+
+        while (!missingHeights.isEmpty()) {
+            repair(List.of(missingHeights.removeFirst()));
+            long expected = missingHeights.stream().min(Long::compare).orElse(15L) - 1;
+            try (BlockArchive archive = openArchive()) {
+                archive.forgetFilledGap();
+                assertThat(archive.getCompleteHeight()).isLessThanOrEqualTo(expected);
+                while (archive.verifySuspectBlocks(Long.MAX_VALUE)) {
+                    archive.forgetFilledGap();
+                }
+                assertThat(archive.getCompleteHeight()).isEqualTo(expected);
+            }
+        }
+    }
+
     private BlockArchive openArchive() {
         return new BlockArchive(new LocalDisk(directory), BLOCKS_PER_SEGMENT, true);
     }
