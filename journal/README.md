@@ -2,23 +2,25 @@
 
 ## Closing rounds
 
-[avoidable-expiry](avoidable-expiry.md), [certified-terms](certified-terms.md), [closing-evaluation](closing-evaluation.md),
+[applying-outcomes](applying-outcomes.md), [avoidable-expiry](avoidable-expiry.md), [block-overhead](block-overhead.md), [certified-terms](certified-terms.md),
+[checkpoint-tail](checkpoint-tail.md), [closing-evaluation](closing-evaluation.md), [common-deadline-at-the-home](common-deadline-at-the-home.md),
 [confirmations-alternate-forever](confirmations-alternate-forever.md), [contended-rounds](contended-rounds.md),
 [early-lock-of-false-condition](early-lock-of-false-condition.md), [early-request-blocks-a-sibling](early-request-blocks-a-sibling.md),
 [early-requests](early-requests.md), [early-taken-vote](early-taken-vote.md), [finalization-at-window-end](finalization-at-window-end.md),
 [firm-confirmation](firm-confirmation.md), [fresh-confirmation](fresh-confirmation.md), [freshness-bound-doubles](freshness-bound-doubles.md),
-[level-triggered-closing](level-triggered-closing.md), [partition-changes-outcome](partition-changes-outcome.md),
-[pinned-rules-version-3](pinned-rules-version-3.md), [precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md),
-[reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md), [reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md),
-[refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md), [refresh-without-the-distant-owner](refresh-without-the-distant-owner.md),
-[slow-home-restarts-grace](slow-home-restarts-grace.md), [small-sibling-aborts-a-round](small-sibling-aborts-a-round.md)
+[hard-limits](hard-limits.md), [idle-waiters](idle-waiters.md), [level-triggered-closing](level-triggered-closing.md), [packing-search](packing-search.md),
+[partition-changes-outcome](partition-changes-outcome.md), [pinned-rules-version-3](pinned-rules-version-3.md),
+[precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md), [reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md),
+[reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md), [refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md),
+[refresh-without-the-distant-owner](refresh-without-the-distant-owner.md), [slow-home-restarts-grace](slow-home-restarts-grace.md),
+[small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md), [warm-up](warm-up.md)
 
 ## Conditions and caps
 
 [cap-beside-a-slow-participant](cap-beside-a-slow-participant.md), [cap-expires-round](cap-expires-round.md),
 [cap-rule-misses-subset](cap-rule-misses-subset.md), [cap-selection](cap-selection.md), [cap-skips-own-pledge](cap-skips-own-pledge.md),
 [condition-on-withdrawn-replacement](condition-on-withdrawn-replacement.md), [condition-solver](condition-solver.md),
-[hard-limits](hard-limits.md), [home-outage-inverts-merit-order](home-outage-inverts-merit-order.md)
+[home-outage-inverts-merit-order](home-outage-inverts-merit-order.md)
 
 ## Resources and escrow
 
@@ -32,10 +34,9 @@
 [decline-blocked-by-pending-change](decline-blocked-by-pending-change.md), [declines-and-notices](declines-and-notices.md),
 [deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
 [deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
-[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
-[effects-overstated-remaining-power](effects-overstated-remaining-power.md), [last-message-can-be-lost](last-message-can-be-lost.md),
-[silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
-[stand-down](stand-down.md), [standby](standby.md)
+[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md),
+[effects-after-a-recorded-decline](effects-after-a-recorded-decline.md), [effects-overstated-remaining-power](effects-overstated-remaining-power.md),
+[last-message-can-be-lost](last-message-can-be-lost.md), [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md)
 
 ## Replication
 
@@ -60,7 +61,8 @@
 [read-outlasts-timeout](read-outlasts-timeout.md), [rebuilt-replica-readiness](rebuilt-replica-readiness.md), [restored-majority](restored-majority.md),
 [slow-archive-stalls-stream](slow-archive-stalls-stream.md), [slow-syncs-at-new-segment](slow-syncs-at-new-segment.md),
 [snapshot-drops-unarchived-blocks](snapshot-drops-unarchived-blocks.md), [state-digest](state-digest.md), [state-store](state-store.md),
-[unnoticed-archive-damage](unnoticed-archive-damage.md), [unnoticed-log-damage](unnoticed-log-damage.md), [unreadable-state-files](unreadable-state-files.md)
+[state-transfer](state-transfer.md), [two-hops-one-sync](two-hops-one-sync.md), [unnoticed-archive-damage](unnoticed-archive-damage.md),
+[unnoticed-log-damage](unnoticed-log-damage.md), [unreadable-state-files](unreadable-state-files.md)
 
 ## Membership and disk declarations
 
@@ -105,22 +107,23 @@
 [retired-keys-halt-restarting-replica](retired-keys-halt-restarting-replica.md), [revoked-token-admits-organization](revoked-token-admits-organization.md),
 [revoked-token-recreated](revoked-token-recreated.md), [rollback-after-key-rotation](rollback-after-key-rotation.md),
 [stray-file-among-signing-keys](stray-file-among-signing-keys.md), [suspended-token-lease](suspended-token-lease.md),
-[tls-renewal-checks](tls-renewal-checks.md), [token-lease](token-lease.md)
+[tls-renewal-checks](tls-renewal-checks.md), [token-expiry](token-expiry.md), [token-lease](token-lease.md)
 
 ## The API
 
 [abandoned-puts](abandoned-puts.md), [api-service](api-service.md), [bare-http-errors](bare-http-errors.md), [definite-errors](definite-errors.md),
-[definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [http-1-0-refused](http-1-0-refused.md),
-[http2-writability](http2-writability.md), [idle-connections](idle-connections.md), [outcome-stream](outcome-stream.md),
-[reads-and-the-fold](reads-and-the-fold.md), [round-feed](round-feed.md), [round-feed-relative-start](round-feed-relative-start.md),
-[stale-read-after-a-pause](stale-read-after-a-pause.md), [stale-withdrawal-answer](stale-withdrawal-answer.md),
-[stream-starves-healthy-home](stream-starves-healthy-home.md), [stream-unreadable-pledge](stream-unreadable-pledge.md)
+[definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [feed-at-a-deadline](feed-at-a-deadline.md),
+[http-1-0-refused](http-1-0-refused.md), [http2-writability](http2-writability.md), [idle-connections](idle-connections.md),
+[outcome-stream](outcome-stream.md), [reads-and-the-fold](reads-and-the-fold.md), [round-feed](round-feed.md),
+[round-feed-relative-start](round-feed-relative-start.md), [stale-read-after-a-pause](stale-read-after-a-pause.md),
+[stale-withdrawal-answer](stale-withdrawal-answer.md), [stream-starves-healthy-home](stream-starves-healthy-home.md),
+[stream-unreadable-pledge](stream-unreadable-pledge.md)
 
 ## Memory and overload
 
 [api-memory](api-memory.md), [bounded-memory](bounded-memory.md), [certificates-retain-blocks](certificates-retain-blocks.md),
 [crowded-resource](crowded-resource.md), [limits-exceed-heap](limits-exceed-heap.md), [one-subject-fills-round-limit](one-subject-fills-round-limit.md),
-[overload-makes-pledges-late](overload-makes-pledges-late.md), [oversized-condition-parsed-whole](oversized-condition-parsed-whole.md),
+[overload](overload.md), [overload-makes-pledges-late](overload-makes-pledges-late.md), [oversized-condition-parsed-whole](oversized-condition-parsed-whole.md),
 [repeated-keys-exhaust-heap](repeated-keys-exhaust-heap.md), [retired-rounds-exhaust-heap](retired-rounds-exhaust-heap.md),
 [round-reads-exhaust-heap](round-reads-exhaust-heap.md)
 
@@ -185,8 +188,8 @@
 [block-pacing](block-pacing.md), [cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md), [cost-of-rules-2](cost-of-rules-2.md),
 [cost-of-the-fixes](cost-of-the-fixes.md), [damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md),
 [home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
-[pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [sixty-organizations](sixty-organizations.md),
-[slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)
+[pledge-cost-version-4](pledge-cost-version-4.md), [pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md),
+[sixty-organizations](sixty-organizations.md), [slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)
 
 ## Testing and verification
 
