@@ -187,7 +187,8 @@
 [aligned-deadlines](aligned-deadlines.md), [api-cost](api-cost.md), [block-cost](block-cost.md), [block-latency](block-latency.md),
 [block-pacing](block-pacing.md), [cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md), [cost-of-rules-2](cost-of-rules-2.md),
 [cost-of-the-fixes](cost-of-the-fixes.md), [damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md),
-[home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
+[home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
+[one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
 [pledge-cost-version-4](pledge-cost-version-4.md), [pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md),
 [sixty-organizations](sixty-organizations.md), [slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)
 

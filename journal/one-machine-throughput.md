@@ -99,7 +99,7 @@ It collapsed at 90,000 and 100,000/s in three configurations, and at stampedes o
 uses 2 connections.
 
 **The final runs were worse than these experiments.** At a constant 120,000/s the p99 was 137, 196 and 262 ms, where the last row
-above had 86 at that rate. Those runs waited 21, 47 and 191 s for the host's CPUs, against 1 s, and were on another machine. [performance.md](../docs/performance.md)
+above had 86 at that rate. Those runs waited 21, 47 and 191 s for the host's CPUs, against 1 s, and were on another machine. [one-machine-earlier-releases.md](one-machine-earlier-releases.md)
 has the final figures.
 
 ### Checking for regressions
