@@ -121,7 +121,7 @@ groups:
           description: "GET /v1/rounds?decided=true shows its remaining_kw."
 
       - alert: TrothEffectWarning
-        expr: time() - max by (organization, reason) (troth_last_warning_time_seconds{reason!="CLEARED"}) < 15 * 60
+        expr: time() - max by (organization, reason) (troth_last_warning_time_seconds{reason!~"CLEARED|STAND_DOWN"}) < 15 * 60
         labels: {severity: warning}
         annotations:
           summary: "A committed effect of {{ $labels.organization }} got a {{ $labels.reason }} warning"

@@ -25,6 +25,8 @@ class RunnerTest(unittest.TestCase):
         self.device.check_effect.return_value = None
         self.client = mock.create_autospec(Client, instance=True)
         self.client.get_pledge.return_value = {}
+        self.client.get_status.return_value = {"ready": True, "rules_version": 4}
+        self.warnings: list[dict[str, str]] = []
 
     def run_effects(self, windows: dict[str, tuple[int, int]], instance: str = "") -> None:
         """The effects precede the stored cursor."""
@@ -35,7 +37,7 @@ class RunnerTest(unittest.TestCase):
 
         def list_effects(*_: Any, active: bool = False, **__: Any) -> dict[str, Any]:
             time.sleep(0.001)
-            return {"effects": effects if active else [], "notices": [], "next_cursor": "1"}
+            return {"effects": effects if active else [], "notices": [], "warnings": self.warnings, "next_cursor": "1"}
 
         self.client.list_effects.side_effect = list_effects
         with self.assertRaises(EndOfTestError):
@@ -68,6 +70,22 @@ class RunnerTest(unittest.TestCase):
         self.assertEqual(self.device.on_start.call_args.args[0]["id"], "own:free")
         self.assertEqual(claimed_ids, ["own:taken", "own:free"])
         self.device.on_stop.assert_not_called()
+
+    def test_acknowledges_nothing_if_the_rules_have_no_claims(self) -> None:
+        self.client.get_status.return_value = {"ready": True, "rules_version": 3}
+        with self.assertRaisesRegex(ValueError, "instance=second needs rules version 4"):
+            self.run_effects({"own:free": (60, 200)}, "second")
+        self.client.respond_to_effect.assert_not_called()
+
+    def test_stops_at_a_scheduled_stand_down_without_a_notice(self) -> None:
+        def pass_stand_down(_: object) -> None:
+            self.now = 150
+
+        self.warnings = [{"effect_id": "own:current", "stand_down_at": format_time(150)}]
+        self.device.on_warning.side_effect = pass_stand_down
+        self.device.on_stop.side_effect = EndOfTestError
+        self.run_effects({"own:current": (50, 200)})
+        self.device.on_stop.assert_called_once_with("own:current")
 
 
 def format_time(seconds: int) -> str:

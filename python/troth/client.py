@@ -97,10 +97,14 @@ class Client:
         resource = self.get_resource(name)
         current: ResourceTerms = resource
         if "ceiling" in resource:
-            status = self._send_request(Request("GET", _build_target("status"), "caller"))
+            status = self.get_status()
             current = resource["ceiling"] if status["caller"]["role"] == "ADMIN" else resource
         terms = {key: value for key, value in current.items() if key in ResourceTerms.__annotations__}
         return cast(ResourceTerms, {**terms, **changes}), resource["version"]
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the status of one replica, and the token's `caller`."""
+        return self._send_request(Request("GET", _build_target("status"), "caller"))
 
     def get_resource(self, name: str) -> Resource:
         return cast(Resource, self._send_request(Request("GET", _build_target("resources", name), "id")))

@@ -300,7 +300,10 @@ class EffectWarning(TypedDict):
     resource: str
     kw: int
     window: Window
-    reason: Literal["HOME_UNREACHABLE", "UNACKNOWLEDGED", "CONDITION_AT_RISK", "TARGET_AT_RISK", "CLEARED"]
+    reason: Literal[
+        "HOME_UNREACHABLE", "UNACKNOWLEDGED", "CONDITION_AT_RISK", "TARGET_AT_RISK", "STAND_DOWN", "CLEARED"
+    ]
+    stand_down_at: NotRequired[str]
     assured_kw: NotRequired[int]
     target_kw: int
     unconfirmed_organizations: list[str]

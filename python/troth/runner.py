@@ -17,6 +17,7 @@ from .models import Effect, EffectNotice, EffectWarning, Pledge
 
 _RETRY_INTERVAL_SECONDS = 1.0
 _FEED_WAIT_SECONDS = 10.0
+_CLAIM_RULES_VERSION = 4
 # A late claim lets the other instance take over until then.
 _CLAIM_LEAD_SECONDS = 5.0
 
@@ -114,14 +115,18 @@ class EffectRunner:
     def _follow_feed(self) -> None:
         feed = EffectFeed(self._client, self._resource_id, self._read_cursor())
         is_resumed, max_wait = not feed.cursor, 0.0
+        is_supported = not self._instance
         while not self._stopped.is_set():
             cursor = feed.cursor
             try:
+                if not is_supported:
+                    self._require_claims()
+                    is_supported = True
                 if cursor and not is_resumed:
                     self._resume_effects()
                 is_resumed = True
                 wait = min(max_wait, self._claim_due_effects())
-                feed.poll(self._schedule_effect, self._handle_notice, wait, on_warning=self._device.on_warning)
+                feed.poll(self._schedule_effect, self._handle_notice, wait, on_warning=self._handle_warning)
                 max_wait = _FEED_WAIT_SECONDS
             except ApiError as error:
                 if error.retryable:
@@ -135,6 +140,18 @@ class EffectRunner:
                     raise
             if feed.cursor != cursor:
                 self._write_cursor(feed.cursor)
+
+    def _require_claims(self) -> None:
+        """Precedes every acknowledgement, because an effect that cannot be claimed is never delivered."""
+        status = self._client.get_status()
+        if (version := status.get("rules_version", 0)) >= _CLAIM_RULES_VERSION:
+            return
+        if not status.get("ready"):
+            raise ApiError("UNAVAILABLE", "the replica is not ready", retryable=True)
+        raise ValueError(
+            f"instance={self._instance} needs rules version {_CLAIM_RULES_VERSION},"
+            f" but the organization has rules_version={version}"
+        )
 
     def _resume_effects(self) -> None:
         page = self._client.list_effects(self._resource_id, active=True)
@@ -199,6 +216,13 @@ class EffectRunner:
         if notice["reason"] == "CONDITION_LOST" and is_pending:
             self._client.respond_to_effect(notice["effect_id"], "DECLINED", "the pledge's condition no longer holds")
         self._device.on_notice(notice)
+
+    def _handle_warning(self, warning: EffectWarning) -> None:
+        with self._condition:
+            if "stand_down_at" in warning and (entry := self._entries.get(warning["effect_id"])):
+                entry.end_time = min(entry.end_time, _parse_time(warning["stand_down_at"]))
+                self._condition.notify()
+        self._device.on_warning(warning)
 
     def _stop_effect(self, effect_id: str) -> None:
         with self._condition:

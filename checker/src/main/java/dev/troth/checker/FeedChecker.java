@@ -7,6 +7,7 @@ import static dev.troth.checker.Check.WARNINGS;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 
+import dev.troth.checker.LocalPledge.FeedWarning;
 import dev.troth.checker.history.Observation;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
@@ -14,7 +15,6 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Warning;
-import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class FeedChecker {
     void check(Observation.EffectFeedRead feed) {
         Set<String> effectIds = new HashSet<>();
         Map<LocalPledge, Set<NoticeReason>> notices = new HashMap<>();
-        Map<LocalPledge, List<WarningReason>> warnings = new HashMap<>();
+        Map<LocalPledge, List<FeedWarning>> warnings = new HashMap<>();
         for (ListEffectsResponse page : feed.pages()) {
             page.getEffectsList().forEach(effect -> checkEffect(effect, effectIds, notices));
             page.getNoticesList().forEach(notice -> checkNotice(feed.organizationId(), notice, notices));
@@ -122,14 +122,16 @@ final class FeedChecker {
         }
     }
 
-    /** Adds the warning's reason to {@code reasons} if it is a change. */
+    /** Adds the warning to {@code changes} if it is a change. */
     private void checkWarning(
-            String organizationId, EffectWarning warning, Map<LocalPledge, List<WarningReason>> reasons) {
+            String organizationId, EffectWarning warning, Map<LocalPledge, List<FeedWarning>> changes) {
         LocalPledge local = federation.findLocalPledge(warning.getEffectId());
         Participation round = federation.findParticipation(organizationId, warning.getRoundId());
+        var entry = new FeedWarning(warning.getReason(), warning.getStandDownAtMillis());
         if (local == null
                 || round == null
-                || local.warningChanges.stream().noneMatch(change -> change.reason() == warning.getReason())
+                || local.warningChanges.stream()
+                        .noneMatch(change -> change.warning().equals(entry))
                 || warning.getTargetKw() != round.terms.getTargetKw()
                 || !local.isCommittedAs(
                         warning.getRoundId(), warning.getResource(), warning.getKw(), warning.getWindow())
@@ -139,9 +141,9 @@ final class FeedChecker {
             violations.add(WARNINGS, "the feed's warning %s differs from the log", Json.print(warning));
             return;
         }
-        List<WarningReason> earlier = reasons.computeIfAbsent(local, _ -> new ArrayList<>(1));
-        if (earlier.isEmpty() || earlier.getLast() != warning.getReason()) {
-            earlier.add(warning.getReason());
+        List<FeedWarning> earlier = changes.computeIfAbsent(local, _ -> new ArrayList<>(1));
+        if (earlier.isEmpty() || !earlier.getLast().equals(entry)) {
+            earlier.add(entry);
         }
     }
 
@@ -153,13 +155,13 @@ final class FeedChecker {
                 && entry.getAssuredKw() == totals.getAssuredKw();
     }
 
-    private void checkWarningOrder(Observation.EffectFeedRead feed, LocalPledge pledge, List<WarningReason> delivered) {
+    private void checkWarningOrder(Observation.EffectFeedRead feed, LocalPledge pledge, List<FeedWarning> delivered) {
         long dueCount = pledge.warningChanges.stream()
                 .filter(change -> change.height() <= feed.completeHeight())
                 .count();
-        List<WarningReason> expected = pledge.warningChanges.stream()
+        List<FeedWarning> expected = pledge.warningChanges.stream()
                 .limit(Math.max(dueCount, delivered.size()))
-                .map(LocalPledge.WarningChange::reason)
+                .map(LocalPledge.WarningChange::warning)
                 .toList();
         if (!delivered.equals(expected)) {
             violations.add(

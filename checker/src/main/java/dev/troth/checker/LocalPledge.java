@@ -19,7 +19,9 @@ final class LocalPledge {
     /** The height of a notice that the feed need not hold. */
     static final long OPTIONAL_HEIGHT = Long.MAX_VALUE;
 
-    record WarningChange(WarningReason reason, long height) {}
+    record WarningChange(FeedWarning warning, long height) {}
+
+    record FeedWarning(WarningReason reason, long standDownAtMillis) {}
 
     final String roundId;
     final ResourceModel resource;
@@ -119,13 +121,13 @@ final class LocalPledge {
         notices.merge(reason, requiredHeight, Math::min);
     }
 
-    void setWarningReason(WarningReason reason, long height) {
-        if (reason
-                != (warningChanges.isEmpty()
-                        ? WarningReason.WARNING_REASON_CLEARED
-                        : warningChanges.getLast().reason())) {
+    void setWarning(FeedWarning warning, long height) {
+        if (!warning.equals(
+                warningChanges.isEmpty()
+                        ? new FeedWarning(WarningReason.WARNING_REASON_CLEARED, 0)
+                        : warningChanges.getLast().warning())) {
             warningChanges = new ArrayList<>(warningChanges);
-            warningChanges.add(new WarningChange(reason, height));
+            warningChanges.add(new WarningChange(warning, height));
         }
     }
 

@@ -192,6 +192,7 @@ final class OrganizationModel {
             participation.standDown = order;
             participation.standDownMillis = Math.max(
                     block.getTimeMillis(), order.getAtMillis() == order.getOrderedAtMillis() ? 0 : order.getAtMillis());
+            participation.updateWarningReasons(block.getHeight());
         } else if (event.hasClosingObserved()) {
             participation.closed = true;
         } else if (event.hasWarningReceived()) {

@@ -66,11 +66,14 @@ final class Participation {
 
     /** Records each reason that the feed must give for a live effect from {@code height} on. */
     void updateWarningReasons(long height) {
+        if (standDown != null && standDown.getAtMillis() == standDown.getOrderedAtMillis()) {
+            return;
+        }
         Warning warning = warnings.isEmpty() ? Warning.getDefaultInstance() : warnings.getLast();
-        WarningReason sharedReason =
-                warning.getUnconfirmedOrganizationsCount() > 0 && warning.getAssuredKw() < terms.getTargetKw()
-                        ? WarningReason.WARNING_REASON_TARGET_AT_RISK
-                        : WarningReason.WARNING_REASON_CLEARED;
+        WarningReason sharedReason = warning.getUnconfirmedOrganizationsCount() > 0
+                        && warning.getAssuredKw() < terms.getTargetKw()
+                ? WarningReason.WARNING_REASON_TARGET_AT_RISK
+                : standDown == null ? WarningReason.WARNING_REASON_CLEARED : WarningReason.WARNING_REASON_STAND_DOWN;
         boolean countsCancelledEffect = false;
         for (LocalPledge pledge : committed) {
             Status status = statuses.getOrDefault(pledge.number, Status.ASSURED);
@@ -83,7 +86,11 @@ final class Participation {
                 case AT_RISK -> WarningReason.WARNING_REASON_CONDITION_AT_RISK;
                 case CANCELLED, ASSURED -> sharedReason;
             };
-            pledge.setWarningReason(homeUnreachable ? WarningReason.WARNING_REASON_HOME_UNREACHABLE : reason, height);
+            pledge.setWarning(
+                    new LocalPledge.FeedWarning(
+                            homeUnreachable ? WarningReason.WARNING_REASON_HOME_UNREACHABLE : reason,
+                            standDown == null ? 0 : standDown.getAtMillis()),
+                    height);
         }
         if (!warnings.isEmpty()) {
             long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();

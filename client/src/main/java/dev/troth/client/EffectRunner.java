@@ -12,7 +12,9 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.io.IOException;
@@ -41,6 +43,8 @@ public final class EffectRunner {
     private static final System.Logger LOGGER = System.getLogger(EffectRunner.class.getName());
     private static final long RETRY_INTERVAL_MILLIS = 1_000;
     private static final long FEED_WAIT_MILLIS = 10_000;
+
+    private static final int CLAIM_RULES_VERSION = 4;
 
     /** A late claim lets the other instance take over until then. */
     private static final long CLAIM_LEAD_MILLIS = 5_000;
@@ -141,8 +145,13 @@ public final class EffectRunner {
     private void followFeed() {
         String cursor = readCursor();
         boolean isResumed = cursor.isEmpty();
+        boolean isSupported = instance.isEmpty();
         while (!Thread.currentThread().isInterrupted()) {
             try {
+                if (!isSupported) {
+                    requireClaims();
+                    isSupported = true;
+                }
                 if (!isResumed && !cursor.isEmpty()) {
                     resumeEffects();
                 }
@@ -166,6 +175,19 @@ public final class EffectRunner {
                 }
             }
         }
+    }
+
+    /** Precedes every acknowledgement, because an effect that cannot be claimed is never delivered. */
+    private void requireClaims() {
+        ReplicaStatus status = await(client.getStatus());
+        if (status.getRulesVersion() >= CLAIM_RULES_VERSION) {
+            return;
+        }
+        throw status.getReady()
+                ? new IllegalStateException(
+                        "instance=%s needs rules version %d, but the organization has rules_version=%d"
+                                .formatted(instance, CLAIM_RULES_VERSION, status.getRulesVersion()))
+                : ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the replica is not ready");
     }
 
     private void resumeEffects() {
@@ -353,6 +375,17 @@ public final class EffectRunner {
 
         @Override
         public void onWarning(EffectWarning warning) {
+            if (warning.getStandDownAtMillis() > 0) {
+                synchronized (entries) {
+                    entries.computeIfPresent(
+                            warning.getEffectId(),
+                            (id, entry) -> new Entry(
+                                    entry.effect(),
+                                    Math.min(entry.endMillis(), warning.getStandDownAtMillis()),
+                                    entry.phase()));
+                    entries.notifyAll();
+                }
+            }
             device.onWarning(warning);
         }
     }

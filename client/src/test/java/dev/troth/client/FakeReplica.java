@@ -139,7 +139,10 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
         answer(
                 response,
-                () -> ReplicaStatus.newBuilder().setReady(ready.getAsBoolean()).build());
+                () -> ReplicaStatus.newBuilder()
+                        .setReady(ready.getAsBoolean())
+                        .setRulesVersion(3)
+                        .build());
     }
 
     @Override

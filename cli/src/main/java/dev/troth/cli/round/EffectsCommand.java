@@ -27,6 +27,7 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.protocol.json.Json;
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -120,9 +121,10 @@ public final class EffectsCommand extends ClientCommand {
             case WARNING_REASON_CONDITION_AT_RISK -> "its condition needs an effect that is not acknowledged";
             case WARNING_REASON_TARGET_AT_RISK -> "its round needs an effect that is not acknowledged";
             case WARNING_REASON_CLEARED -> "cleared, the previous warning no longer applies";
+            case WARNING_REASON_STAND_DOWN -> "it ends early";
             case WARNING_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + warning.getReasonValue();
         };
-        return Text.sanitize("WARNING about %s on %s: %s; round %s%s%s"
+        return Text.sanitize("WARNING about %s on %s: %s; round %s%s%s%s"
                 .formatted(
                         warning.getEffectId(),
                         warning.getResource(),
@@ -134,7 +136,10 @@ public final class EffectsCommand extends ClientCommand {
                                 : "",
                         warning.getUnconfirmedOrganizationsCount() == 0
                                 ? ""
-                                : "; unconfirmed: " + String.join(", ", warning.getUnconfirmedOrganizationsList())));
+                                : "; unconfirmed: " + String.join(", ", warning.getUnconfirmedOrganizationsList()),
+                        warning.getStandDownAtMillis() == 0
+                                ? ""
+                                : "; stand-down at " + Instant.ofEpochMilli(warning.getStandDownAtMillis())));
     }
 
     private static String describe(Effect effect) {

@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
 import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_HOME_UNREACHABLE;
+import static dev.troth.proto.WarningReason.WARNING_REASON_STAND_DOWN;
 import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
 
@@ -26,17 +27,23 @@ import org.jspecify.annotations.Nullable;
  * What an organization warns its agents of in one round. The feed's warnings are the differences between two states.
  *
  * @param warning the home's last one, with every pledge that is not assured
+ * @param standDownAtMillis 0 without a stand-down
  */
-record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
+record WarningState(@Nullable Warning warning, boolean homeUnreachable, long standDownAtMillis) {
     /** Each of a round's feed entries repeats them. */
     private static final int MAX_LISTED_ORGANIZATION_COUNT = 8;
 
-    /** Returns an entry for each live effect whose reason or listed organizations differ from {@code previous}. */
+    /** Returns an entry for each live effect whose reason, stand-down or organizations differ from {@code previous}. */
     List<IssuedWarning> listChanges(Participation round, WarningState previous) {
+        if (round.getStandDownMillis() == 0) {
+            // Every effect gets a notice at once.
+            return List.of();
+        }
         EffectWarning.Builder shared = EffectWarning.newBuilder()
                 .setRoundId(round.getId())
                 .setWindow(round.getWindow())
                 .setTargetKw(round.getTerms().getTargetKw())
+                .setStandDownAtMillis(standDownAtMillis)
                 .addAllUnconfirmedOrganizations(listOrganizations());
         if (warning != null) {
             shared.setAssuredKw(round.getAssuredKw());
@@ -50,7 +57,8 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
             }
             WarningReason reason = findReason(round, pledge.getNumber());
             if (reason != previous.findReason(round, pledge.getNumber())
-                    || (hasOtherOrganizations && reason != WARNING_REASON_CLEARED)) {
+                    || standDownAtMillis != previous.standDownAtMillis
+                    || (hasOtherOrganizations && reason != getReasonWithoutRisk())) {
                 entries.add(new IssuedWarning(
                         sharedByReason.computeIfAbsent(
                                 reason, _ -> shared.setReason(reason).build()),
@@ -84,7 +92,7 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
                 .collect(Collectors.toSet());
         return calledNames.isEmpty()
                 ? List.of()
-                : listChanges(round, new WarningState(null, false)).stream()
+                : listChanges(round, new WarningState(null, false, 0)).stream()
                         .filter(entry -> calledNames.contains(entry.pledgeName()))
                         .toList();
     }
@@ -94,7 +102,7 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
             return WARNING_REASON_HOME_UNREACHABLE;
         }
         if (warning == null || warning.getUnconfirmedOrganizationsCount() == 0) {
-            return WARNING_REASON_CLEARED;
+            return getReasonWithoutRisk();
         }
         if (Collections.binarySearch(warning.getUnacknowledgedNumbersList(), number) >= 0) {
             return WARNING_REASON_UNACKNOWLEDGED;
@@ -104,7 +112,11 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable) {
         }
         return warning.getAssuredKw() < round.getTerms().getTargetKw()
                 ? WARNING_REASON_TARGET_AT_RISK
-                : WARNING_REASON_CLEARED;
+                : getReasonWithoutRisk();
+    }
+
+    private WarningReason getReasonWithoutRisk() {
+        return standDownAtMillis == 0 ? WARNING_REASON_CLEARED : WARNING_REASON_STAND_DOWN;
     }
 
     private List<String> listOrganizations() {

@@ -19,6 +19,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
 import static dev.troth.proto.Role.ROLE_OPERATOR;
+import static dev.troth.proto.WarningReason.WARNING_REASON_STAND_DOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -27,6 +28,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Round;
 import dev.troth.proto.Window;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StandDownTest extends ContingencyScenario {
@@ -45,6 +47,12 @@ class StandDownTest extends ContingencyScenario {
         federation.runUntil(atMillis - 1);
         assertThat(getRound(ROUND).getStandDownUnconfirmedList()).isEmpty();
         assertThat(listNotices()).isEmpty();
+        for (String owner : List.of("east", "west")) {
+            assertThat(federation.getOrganization(owner).warnings.getLast().getStandDownAtMillis())
+                    .isEqualTo(atMillis);
+        }
+        assertThat(federation.getOrganization("east").warnings.getLast().getReason())
+                .isEqualTo(WARNING_REASON_STAND_DOWN);
         federation.isolate("home", atMillis + 60_000);
         federation.runUntil(atMillis);
 

@@ -353,10 +353,18 @@ public final class TrothService {
         return chain != null && !chain.getRules().has(Feature.CONTINGENCIES);
     }
 
-    private static <T> CompletableFuture<T> refuseUntilActivation(String subject) {
-        return CompletableFuture.failedFuture(ApiErrors.createException(
-                ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-                subject + " needs rules version 4; this organization has not activated that version yet"));
+    /** The refusal is definite only after a linearizable read, because this replica may lag behind the activation. */
+    private <T> CompletableFuture<T> refuseUntilActivation(String subject) {
+        return replica.read(false, _ -> true)
+                .thenCompose(_ -> CompletableFuture.failedFuture(
+                        predatesContingencies()
+                                ? ApiErrors.createException(
+                                        ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                                        subject
+                                                + " needs rules version 4; this organization has not activated that version yet")
+                                : ApiErrors.createException(
+                                        ErrorCode.ERROR_CODE_UNAVAILABLE,
+                                        "rules version 4 became active during the request")));
     }
 
     public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {

@@ -6,6 +6,7 @@ import { formatWithLink } from './links.js';
 import { formatIds, formatPower } from './quantities.js';
 import { isCurrent, isHome } from './round-state.js';
 import { warnsOfSilence } from './rules.js';
+import { formatTime } from './time.js';
 import { renderNotice, renderTile } from './widgets.js';
 
 const { div, span } = html;
@@ -13,6 +14,7 @@ const { div, span } = html;
 const TEXT_BY_REASON = {
   HOME_UNREACHABLE: 'The home does not answer',
   UNACKNOWLEDGED: 'The home has no acknowledgement',
+  STAND_DOWN: 'Ends early',
   CONDITION_AT_RISK: 'Condition at risk',
   TARGET_AT_RISK: 'Target at risk',
 };
@@ -72,7 +74,12 @@ export function renderWarningNotice(session, round) {
 }
 
 /** `warning` is an EffectWarning of the feed. */
-export function formatWarning({ reason, unconfirmed_organizations: unconfirmedIds }) {
-  const text = TEXT_BY_REASON[reason] ?? reason;
-  return reason.endsWith('_AT_RISK') ? `${text}; unconfirmed: ${formatIds(unconfirmedIds, 3)}` : text;
+export function formatWarning({ reason, unconfirmed_organizations: unconfirmedIds, stand_down_at: standDownAt }) {
+  return [
+    TEXT_BY_REASON[reason] ?? reason,
+    reason.endsWith('_AT_RISK') && `unconfirmed: ${formatIds(unconfirmedIds, 3)}`,
+    standDownAt && `stand-down at ${formatTime(standDownAt)}`,
+  ]
+    .filter(Boolean)
+    .join('; ');
 }
