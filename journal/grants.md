@@ -65,6 +65,19 @@ The guess is unnecessary. It was needed only because parking turned the declined
 rivals never get them, and siblings can until the outcome, exactly as if the round had not parked. Since they end as a commitment either way, they lower the rivals' `attainable_kw` at once.
 The cost errs toward refusing: if the round aborts, declining a pledge that was never requested consumes kW that were granted for its sibling.
 
+## A derating after a decline
+
+A plant of 100 kW has two pledges of 50, declines one and derates to 50. The next request consumed the declined 50 as a commitment, which was harmless while the grant stood.
+Once the round parked, that commitment filled the resource, and the round aborted although the other unit was free.
+
+| Option | Objection |
+| --- | --- |
+| Never consume before the outcome | Without a derating, a rival would get the declined 50 kW |
+| Let a claim always use its consumed kW again | After a rival has taken the free half, the round would count on the failed unit |
+| **A put returns consumed kW to the grant, at most as many as it removes and the live pledges lack** | One more event, `grant_restored_kw` |
+
+A request that follows the put restores what it has just consumed in the same way, so the order does not matter. Other rounds' declined commitments stay consumed.
+
 ## A recall that times out
 
 If a parked claim expected only unheld capacity, a round that parked during a failover of 5 s lost its grant to a later round with a grace of 2 minutes, and expired. If it

@@ -54,6 +54,7 @@ Each round keeps a 320-byte timer at the owner until its window ends.
 Monitoring first ended at the window's start, so a home that failed later delayed a decline's notice without a warning. I first capped the interval within a window
 at 8 s. That is 10,800 probes a day for each pair, all archived, and a random test with windows of days took 503 s. It is now 8 s or a sixteenth of the time since the start:
 about 110 probes in a window of an hour, and 180 in one of a day. The price is that an outage shorter than the interval, 64 s after half an hour, can pass without a warning.
+That broke the promise in ordinary windows, and the saving was for windows of days. So the 8 s now hold for 4 hours after each start: 450 probes an hour for each pair, and about 1,850 in a window of a day.
 A timer holds both instants, so the start of 50,000 rounds reads no round and writes no row.
 
 The timeout was `rtt` + 1 s. Two outages of 60 s, with one answered probe after each, made `rtt` 60 s, and the third outage had no warning at the start.

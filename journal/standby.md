@@ -56,3 +56,16 @@ Sequences that were derived from the promises found four more, which the checker
   stood down a round that could keep 750 of 800. The call now tries subsets and keeps the largest total. One limit for all subsets still failed `StandbyOrderTest`, because each restores other
   conditions. With a limit for each, the call equals an exhaustive search in its 3,000 instances of up to 5 pledges. Beyond 8 pledges it can miss a fit: the problem contains subset sum.
 - **`assured_kw` was no lower bound after a stand-down.** An owner that was cut off subtracted only its own effects.
+
+## A stopped owner that has only standby
+
+Silence was known only from effects, so such an owner counted as healthy. Its pledge was called, counted toward `max_kw` for good, and left no room for a running plant.
+
+| Option | Objection |
+| --- | --- |
+| Stop counting a call that is not acknowledged | The plant may act, and `max_kw` is a hard limit |
+| Probe standby owners all the time | It misses an owner that stopped since, which is likely in the event that also tripped a plant |
+| Probe before every call | Without `max_kw`, the next call repairs the mistake, so the round trip buys little |
+| **Probe before a call under `max_kw`** | That call and the notice take a round trip longer, or about 1 s longer beside a stopped owner |
+
+An overdue owner is still called last: omitting it would make a notice final because of a pause of 2 s.

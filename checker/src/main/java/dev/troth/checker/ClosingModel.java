@@ -132,6 +132,12 @@ final class ClosingModel {
                 : hasFreshAnswer(organizationId, decidedMillis);
     }
 
+    boolean hasRecentAnswer(String organizationId) {
+        return organizationId.equals(round.homeId)
+                || !Terms.confirmsFirmPledges(round.terms)
+                || hasFreshAnswer(organizationId, 0);
+    }
+
     boolean isOverdue(String organizationId) {
         return evidence.getOrDefault(organizationId, PeerFreshness.getDefaultInstance())
                 .getOverdue();

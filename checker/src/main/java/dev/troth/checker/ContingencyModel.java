@@ -95,6 +95,16 @@ final class ContingencyModel {
                 || (canCall(timeMillis) && round.pledges.stream().anyMatch(HomePledge::isCallable));
     }
 
+    /** Returns whether a call under {@code max_kw}, and so the notice, can be waiting for the answer to a probe. */
+    boolean awaitsStandbyOwner(HomeModel home) {
+        return terms.getMaxKw() != 0
+                && terms.getStandbyKw() != 0
+                && round.pledges.stream()
+                        .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
+                && canCall(home.timeMillis)
+                && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw();
+    }
+
     private void checkAccepted(Offer offer) {
         boolean counts = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(terms.getProduct()));
         if ((terms.hasMaxPricePerMwh() && offer.getTerms().getPricePerMwh() > terms.getMaxPricePerMwh())
@@ -184,6 +194,18 @@ final class ContingencyModel {
         Set<String> unreachableIds = findUnreachableOwnerIds();
         if (called.stream().anyMatch(pledge -> unreachableIds.contains(pledge.organizationId))) {
             violations.add(STANDBY, "round %s called an owner that has not answered a timeout", round.id);
+        }
+        ClosingModel closing = Objects.requireNonNull(round.closing);
+        if (terms.getMaxKw() != 0 && canCall(changeMillis + ProbeModel.TOLERANCE_MILLIS)) {
+            boolean hasAlternative = round.pledges.stream()
+                    .anyMatch(pledge -> pledge.isCallable()
+                            && !unreachableIds.contains(pledge.organizationId)
+                            && !closing.isOverdue(pledge.organizationId));
+            if (called.stream()
+                    .map(pledge -> pledge.organizationId)
+                    .anyMatch(id -> closing.isOverdue(id) ? hasAlternative : !closing.hasRecentAnswer(id))) {
+                violations.add(STANDBY, "round %s spent its max_kw on an owner that is not fresh", round.id);
+            }
         }
         Set<String> silentIds = findSilentOwnerIds();
         called.stream()

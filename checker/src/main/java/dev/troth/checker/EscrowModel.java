@@ -70,7 +70,8 @@ final class EscrowModel {
             case RESOURCE_STATE ->
                 resources.computeIfAbsent(resourceId, ResourceModel::new).discardedUntilMillis =
                         event.getResourceState().getPrunedUntilMillis();
-            case GRANT_REQUESTED, GRANT_REPORTED, GRANT_ENDED -> applyGrantEvent(resourceId, event, block);
+            case GRANT_REQUESTED, GRANT_REPORTED, GRANT_RESTORED_KW, GRANT_ENDED ->
+                applyGrantEvent(resourceId, event, block);
             case RESOURCE_PUT_REFUSED, NOTICE_ISSUED, PLEDGE_STATE, COMMITMENTS_PRUNED, KIND_NOT_SET -> {}
             default -> applyToExistingPledge(resourceId, event, block);
         }
@@ -121,10 +122,15 @@ final class EscrowModel {
         switch (event.getKindCase()) {
             case GRANT_REQUESTED -> grants.applyRequested(claim, event.getGrantRequested(), block);
             case GRANT_REPORTED -> grants.applyReported(claim, event.getGrantReported());
+            case GRANT_RESTORED_KW -> grants.applyRestored(claim, event.getGrantRestoredKw());
             default -> grants.applyEnded(claim, event.getGrantEnded(), block);
         }
         if (claim.grantedKw > previousKw) {
+            // Lower limits may have removed the claim's declined kW beyond its grant.
+            long ungrantedKw = claim.getClaimedKw() - claim.grantedKw;
+            claim.resource.claim(claim.window, -ungrantedKw);
             checkLimits(claim.resource, claim.window, "a grant to " + claim.roundId);
+            claim.resource.claim(claim.window, ungrantedKw);
         }
     }
 

@@ -67,6 +67,19 @@ final class GrantModel {
         checkEstimates(claim, report);
     }
 
+    void applyRestored(LocalClaim claim, long kw) {
+        long lackedKw = claim.sumHeldKw() - kw + 1;
+        if (kw > claim.consumedKw
+                || (lackedKw > 0
+                        && !claim.resource.hasUnknownEnergy(claim.window)
+                        && claim.resource.fitsBeside(
+                                claim, lackedKw, rival -> rival.grantedKw, rival -> rival.claimedKw))) {
+            violations.add(DECLINES, "%s restored %d kW that it had not consumed or did not lack", claim, kw);
+        }
+        addConsumedKw(claim, -kw);
+        claim.setAmounts(claim.grantedKw, claim.declinedKw + kw);
+    }
+
     void applyEnded(LocalClaim claim, GrantEnded event, BlockContext block) throws InvalidProtocolBufferException {
         if (!block.deliversOutcome(claim.roundId)) {
             violations.add(CORRECT_ANSWERS, "%s ended without its home's outcome", claim);

@@ -98,6 +98,15 @@ final class ProbeModel {
         return evidence.equals(getEvidence(evidence.getOrganizationId())) || superseded.contains(evidence);
     }
 
+    /** Returns whether {@code peerId} is not overdue, and has no answer that is fresh now. */
+    boolean isAwaited(String peerId) {
+        PeerFreshness peer = getEvidence(peerId);
+        return !peerId.equals(organizationId)
+                && !peer.getOverdue()
+                && (peer.getLate()
+                        || timeMillis - peer.getRequestTimeMillis() > peer.getRoundTripMillis() + TOLERANCE_MILLIS);
+    }
+
     /** Returns whether an owner may warn that the home {@code peerId} is unreachable. */
     boolean isUnreachable(String peerId) {
         Peer peer = peers.get(peerId);

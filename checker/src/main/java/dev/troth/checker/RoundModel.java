@@ -193,7 +193,7 @@ final class RoundModel {
 
     /** Call it after each block in which the round logged an event. */
     void endBlock() {
-        if (settlement != null) {
+        if (settlement != null && !contingencies.awaitsStandbyOwner(home)) {
             settlement.checkNoticeIsSent("ended a block");
         }
         releaseSolver();

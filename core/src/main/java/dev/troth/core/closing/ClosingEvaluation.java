@@ -66,7 +66,7 @@ public final class ClosingEvaluation {
         return event == null ? null : addEvidence(event, round, home);
     }
 
-    static RoundEvent addEvidence(RoundEvent.Builder event, ClosingRound round, HomeContext home) {
+    public static RoundEvent addEvidence(RoundEvent.Builder event, ClosingRound round, HomeContext home) {
         BitSet owners = round.getPledges().getOwners();
         for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
             PeerFreshness evidence = home.freshness().findEvidence(round.getOrganizationId(owner));

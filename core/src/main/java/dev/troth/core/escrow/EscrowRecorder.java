@@ -93,8 +93,15 @@ final class EscrowRecorder {
 
     /** Records an event that changes no recorded pledge. */
     void recordEvent(ResourceActor resource, EscrowEvent event) {
+        Map<Grant, Long> previousFreeKw = new LinkedHashMap<>();
+        if (event.hasResourcePut()) {
+            resource.getHoldings().getGrants().listByPriority().stream()
+                    .filter(grant -> grant.getConsumedKw() > 0)
+                    .forEach(grant -> previousFreeKw.put(grant, grant.getUnlockedKw()));
+        }
         appendEvent(resource, fields -> fields.writeFields(event));
         resources.applyEvent(resource, event);
+        previousFreeKw.forEach((grant, freeKw) -> restoreConsumedKw(grant, freeKw - grant.getUnlockedKw()));
         resources.updateIndexes(resource);
         if (event.hasResourcePut()) {
             locks.requestPass(resource, log.getTimeMillis());
@@ -356,6 +363,27 @@ final class EscrowRecorder {
     private void recordGrantEvent(ResourceActor resource, RoundPledges round, EscrowEvent event) {
         appendEvent(resource, fields -> fields.writeFields(event));
         resource.applyGrantEvent(round, event);
+        long consumedKw = event.getGrantRequested().getConsumedKw();
+        if (consumedKw > 0) {
+            restoreConsumedKw(resource.getHoldings().getOrCreateGrant(resource, round), consumedKw);
+        }
+    }
+
+    /**
+     * Lower limits remove a claim's declined kW before those of its live pledges. No rival gains, because this restores at
+     * most the {@code lostKw} that the last event took from the free capacity or the grant.
+     */
+    private void restoreConsumedKw(Grant grant, long lostKw) {
+        long kw = Math.min(lostKw, grant.getRestorableKw());
+        if (kw > 0) {
+            recordGrantEvent(
+                    grant.resource,
+                    grant.round,
+                    EscrowEvent.newBuilder()
+                            .setRoundId(grant.round.getId())
+                            .setGrantRestoredKw(kw)
+                            .build());
+        }
     }
 
     private long appendEvent(ResourceActor resource, OwnPledge pledge, PledgeEvent event) {

@@ -37,6 +37,7 @@ final class Grant {
     private @Nullable GrantReport report;
 
     private long declinedKw;
+    private long consumedKw;
     private boolean hasRow;
     private boolean hasEnded;
 
@@ -75,6 +76,7 @@ final class Grant {
         untilMillis = row.getUntilMillis();
         report = row.hasReport() ? row.getReport() : null;
         declinedKw = row.getDeclinedKw();
+        consumedKw = row.getConsumedKw();
         hasRow = true;
     }
 
@@ -83,6 +85,12 @@ final class Grant {
         untilMillis = event.getUntilMillis();
         report = null;
         declinedKw -= event.getConsumedKw();
+        consumedKw += event.getConsumedKw();
+    }
+
+    void applyRestored(long kw) {
+        declinedKw += kw;
+        consumedKw -= kw;
     }
 
     void applyReported(GrantReport event) {
@@ -163,6 +171,20 @@ final class Grant {
         return Math.clamp(getLiveKw(), getGrantedKw() - declinedKw, getGrantedKw());
     }
 
+    /** Returns the declined kW that its requests have turned into a commitment. */
+    long getConsumedKw() {
+        return consumedKw;
+    }
+
+    /** Returns the part of {@link #getConsumedKw} that the live pledges lack. */
+    long getRestorableKw() {
+        return claim == null ? 0 : Math.clamp(getLiveKw() - getHeldKw() - getUnlockedKw(), 0, consumedKw);
+    }
+
+    long getUnlockedKw() {
+        return resource.getHoldings().getCapacity().getUnlockedKw(window);
+    }
+
     boolean hasEnded() {
         return hasEnded;
     }
@@ -179,7 +201,8 @@ final class Grant {
                 .setRoundId(round.getId())
                 .setRequest(request)
                 .setUntilMillis(untilMillis)
-                .setDeclinedKw(declinedKw);
+                .setDeclinedKw(declinedKw)
+                .setConsumedKw(consumedKw);
         GrantRow row = (report == null ? builder : builder.setReport(report)).build();
         sources.add(output -> output.accept(Table.GRANT.encodeRow(row, getRowId())));
         hasRow = true;

@@ -14,6 +14,7 @@ import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -164,6 +165,18 @@ final class Holdings {
         }
     }
 
+    /** Reverses {@link #addDeclinedCommitment}. The round's grant keeps the commitment from being pruned. */
+    void removeDeclinedCommitment(RoundPledges round, long kw) {
+        Reservation reservation = Objects.requireNonNull(getReservations().find(round.getWindow()));
+        reservation.removeDeclinedCommitment(round.getId(), kw);
+        capacity.add(reservation.window, -kw, 0, 0);
+        markChanged(reservation);
+        if (reservation.committedKw == 0 && !reservation.hasPledges()) {
+            removeCommitment(reservation);
+        }
+        pruning.removeCommitment(findFirstEndMillis());
+    }
+
     /** A declined commitment stays consumed for other rounds; it only stops preventing a lower capacity. */
     void declineCommitment(Window window, long kw) {
         convertHoldsIn(window);
@@ -203,20 +216,28 @@ final class Holdings {
             untilMillis = Math.max(
                     untilMillis, capacity.getConflictSpan(reservation.window).getEndMillis());
         }
-        pruning.discardUntil(
-                untilMillis,
-                reservations.stream()
-                        .filter(reservation -> reservation.committedKw > 0)
-                        .mapToLong(reservation -> reservation.window.getEndMillis())
-                        .findFirst()
-                        .orElse(TimerQueue.NEVER));
+        pruning.discardUntil(untilMillis, findFirstEndMillis());
+    }
+
+    private long findFirstEndMillis() {
+        return reservations.stream()
+                .filter(reservation -> reservation.committedKw > 0)
+                .mapToLong(reservation -> reservation.window.getEndMillis())
+                .findFirst()
+                .orElse(TimerQueue.NEVER);
     }
 
     void captureCommitments(String resourceId, List<RowSource> sources) {
         convertHolds();
+        Set<Window> deletedWindows = new HashSet<>();
         for (Reservation reservation : changedCommitments) {
             reservation.changed = false;
-            sources.add(reservation.captureCommitment(resourceId));
+            // A window whose commitment was removed can have another reservation by now.
+            Reservation current = reservation.committedKw > 0 ? null : reservations.find(reservation.window);
+            if (reservation.committedKw > 0
+                    || ((current == null || current.committedKw == 0) && deletedWindows.add(reservation.window))) {
+                sources.add(reservation.captureCommitment(resourceId));
+            }
         }
         changedCommitments.clear();
     }

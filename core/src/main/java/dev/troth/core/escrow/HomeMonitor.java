@@ -29,9 +29,12 @@ import java.util.function.BiConsumer;
 final class HomeMonitor {
     private static final long MIN_PROBE_INTERVAL_MILLIS = 1_000;
 
-    // Within a window, an interval exceeds the first value only as far as this part of the time since the last start
-    // does.
+    /** The longest interval within a window, until {@link #LONG_WINDOW_MILLIS} after the last start. */
     private static final long WINDOW_PROBE_INTERVAL_MILLIS = 8_000;
+
+    private static final long LONG_WINDOW_MILLIS = 4 * 3_600_000;
+
+    /** Later, an interval is at most this part of the time since that start. */
     private static final long WINDOW_PROBE_INTERVAL_DIVISOR = 16;
 
     /** Outages can make the measured round trip arbitrarily long, and a notice is equally late on a link that is so slow. */
@@ -239,9 +242,9 @@ final class HomeMonitor {
                 ? distanceMillis / PROBE_INTERVAL_DIVISOR
                 : Math.min(
                         Math.min(distanceMillis, lastMillis - startMillis) / PROBE_INTERVAL_DIVISOR,
-                        Math.max(
-                                WINDOW_PROBE_INTERVAL_MILLIS,
-                                (lastMillis - startMillis) / WINDOW_PROBE_INTERVAL_DIVISOR));
+                        lastMillis - startMillis < LONG_WINDOW_MILLIS
+                                ? WINDOW_PROBE_INTERVAL_MILLIS
+                                : (lastMillis - startMillis) / WINDOW_PROBE_INTERVAL_DIVISOR);
     }
 
     private Home getHome(String roundId) {

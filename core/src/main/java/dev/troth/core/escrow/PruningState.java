@@ -45,6 +45,13 @@ final class PruningState {
         nextEndMillis = Math.min(nextEndMillis, window.getEndMillis());
     }
 
+    /** Leaves what {@link #restoreCommitment} would. The earliest remaining commitment ends at {@code firstEndMillis}. */
+    void removeCommitment(long firstEndMillis) {
+        if (!hasAppliedEvent()) {
+            nextEndMillis = firstEndMillis;
+        }
+    }
+
     /** The commitments that were retained for a live pledge in {@code window} must be examined again. */
     void endLivePledge(Window window) {
         if (window.getStartMillis() < examinedUntilMillis) {

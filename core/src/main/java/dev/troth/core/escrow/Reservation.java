@@ -70,6 +70,19 @@ final class Reservation extends PledgeList implements WindowMap.Value {
         }
     }
 
+    void removeDeclinedCommitment(String roundId, long kw) {
+        committedKw -= kw;
+        declinedKw -= kw;
+        List<NamedRound> rounds = getNamedRounds();
+        namedCount = 0;
+        for (NamedRound round : rounds) {
+            long remainingKw = round.kw - (round.roundId.equals(roundId) ? kw : 0);
+            if (remainingKw > 0) {
+                addNamedRound(round.roundId, remainingKw);
+            }
+        }
+    }
+
     /** Returns the first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
     List<NamedRound> getNamedRounds() {
         return IntStream.range(0, namedCount)

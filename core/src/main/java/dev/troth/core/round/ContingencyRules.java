@@ -6,7 +6,11 @@ import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.StandbyOrder;
+import dev.troth.core.closing.ClosingEvaluation;
 import dev.troth.core.closing.HomeContext;
+import dev.troth.core.closing.Wait;
+import dev.troth.core.probe.Freshness;
+import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.AcknowledgementTimeout;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.DispatchRow;
@@ -32,6 +36,9 @@ final class ContingencyRules {
     private final Contingency state;
     private final HomeContext home;
 
+    /** Set by {@link #decideNextEvent}. */
+    private boolean awaitsOwners;
+
     ContingencyRules(RoundActor round, Contingency state, HomeContext home) {
         this.round = round;
         this.state = state;
@@ -39,7 +46,7 @@ final class ContingencyRules {
         terms = round.getTerms();
     }
 
-    /** Returns the next event, or null. */
+    /** Returns the next event of these rules or of {@link DecidedEvaluation}, or null. */
     @Nullable
     RoundEvent decideNextEvent() {
         RoundEvent.Builder event = decideTimeout();
@@ -49,11 +56,37 @@ final class ContingencyRules {
         if (event == null && !state.getCallable().isEmpty() && !canCall()) {
             event = RoundEvent.newBuilder().setStandbyReleased(toNumbers(state.getCallable()));
         }
-        return event == null ? null : event.build();
+        RoundEvent next = event != null
+                ? event.build()
+                : awaitsOwners ? null : new DecidedEvaluation(round, home.freshness()).decideNextEvent();
+        return next != null && readsFreshness()
+                ? ClosingEvaluation.addEvidence(next.toBuilder().clearFreshness(), round, home)
+                : next;
     }
 
-    /** Requires that there is no next event. Returns when time alone can lead to one. */
-    long beginWait() {
+    /** Requires that there is no next event. */
+    Wait beginWait(PeerProbes probes) {
+        long untilMillis = startTimers();
+        if (readsFreshness() && decideCallOrStandDown() == null && awaitsOwners) {
+            long probeMillis = home.nowMillis() + DecidedEvaluation.PROBE_INTERVAL_MILLIS;
+            untilMillis = untilMillis > home.nowMillis() ? Math.min(untilMillis, probeMillis) : probeMillis;
+            BitSet owners = round.getPledges().findOwners(state.getCallable());
+            for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
+                String ownerId = round.getOrganizationId(owner);
+                probes.requestProbeSince(ownerId, home.nowMillis() - DecidedEvaluation.PROBE_INTERVAL_MILLIS + 1);
+                if (!probes.isOverdue(ownerId)) {
+                    untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));
+                }
+            }
+            return new Wait(untilMillis, PledgeSets.filter(owners, owner -> !isFresh(owner)));
+        }
+        Wait wait = new DecidedEvaluation(round, home.freshness()).beginWait(probes);
+        return new Wait(
+                Math.min(wait.untilMillis(), untilMillis), PledgeSets.unite(wait.awaitedPeers(), findOverdueOwners()));
+    }
+
+    /** Returns when time alone can lead to an event. */
+    private long startTimers() {
         state.getAwaited().startTimeouts(home);
         long releaseMillis = state.getCallable().isEmpty() ? TimerQueue.NEVER : getCallLimitMillis();
         return state.getAwaited().isEmpty()
@@ -102,7 +135,35 @@ final class ContingencyRules {
                             .setOrderedAtMillis(home.nowMillis())
                             .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()));
         }
-        return call == null ? null : RoundEvent.newBuilder().setStandbyCalled(call);
+        awaitsOwners = call != null
+                && readsFreshness()
+                && home.nowMillis() < getCallLimitMillis() - Freshness.TOLERANCE_MILLIS
+                && PledgeSets.subtract(
+                                round.getPledges().findOwners(PledgeSets.fromNumbers(call.getNumbersList())),
+                                findOverdueOwners())
+                        .stream()
+                        .anyMatch(owner -> !isFresh(owner));
+        return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
+    }
+
+    /** A called pledge counts toward {@code max_kw} for good, so a call of a stopped owner could exclude all others. */
+    private boolean readsFreshness() {
+        return terms.getMaxKw() != 0
+                && terms.getConfirmFirmPledges()
+                && !state.getCallable().isEmpty()
+                && canCall();
+    }
+
+    private boolean isFresh(int ownerIndex) {
+        return home.freshness().isFresh(round.getOrganizationId(ownerIndex), /* readyMillis= */ 0);
+    }
+
+    private BitSet findOverdueOwners() {
+        return readsFreshness()
+                ? PledgeSets.filter(
+                        round.getPledges().findOwners(state.getCallable()),
+                        owner -> home.freshness().isOverdue(round.getOrganizationId(owner)))
+                : new BitSet(0);
     }
 
     /** A silent effect does not count toward the target. It counts toward {@code max_kw}, because its plant may act. */
@@ -143,12 +204,15 @@ final class ContingencyRules {
 
     /**
      * Returns the merit order, except that the pledges of {@code silentOwners} come last. It omits an owner that has not
-     * answered a timeout, because calling it would only prevent the notice or the stand-down.
+     * answered a timeout, because calling it would only prevent the notice or the stand-down. It omits overdue owners
+     * while any other has standby.
      */
     private int[] sortCallable(StandbyOrder standby, BitSet silentOwners) {
         AcceptedPledges pledges = round.getPledges();
         BitSet unreachableOwners = pledges.findOwners(PledgeSets.intersect(state.getTimedOut(), state.getSilent()));
         BitSet callable = PledgeSets.subtract(state.getCallable(), pledges.selectByOwner(unreachableOwners::get));
+        BitSet responsive = PledgeSets.subtract(callable, pledges.selectByOwner(findOverdueOwners()::get));
+        callable = responsive.isEmpty() ? callable : responsive;
         BitSet last = PledgeSets.intersect(callable, pledges.selectByOwner(silentOwners::get));
         return IntStream.concat(
                         Arrays.stream(standby.sortByMerit(PledgeSets.subtract(callable, last))),

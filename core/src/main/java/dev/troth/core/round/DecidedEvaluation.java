@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * activation, settlement. {@link WarningRules} has its own timer, because it outlives the settlement.
  */
 final class DecidedEvaluation {
-    private static final long PROBE_INTERVAL_MILLIS = 500;
+    static final long PROBE_INTERVAL_MILLIS = 500;
 
     private final RoundActor round;
     private final AcceptedPledges pledges;

@@ -21,9 +21,9 @@ enum GrantProtocol implements RoundProtocol {
     public @Nullable RoundEvent decideNextEvent(RoundActor round, HomeContext home) {
         if (round.getOutcome() != null) {
             Contingency contingency = round.findContingency();
-            RoundEvent event =
-                    contingency == null ? null : new ContingencyRules(round, contingency, home).decideNextEvent();
-            return event != null ? event : new DecidedEvaluation(round, home.freshness()).decideNextEvent();
+            return contingency == null
+                    ? new DecidedEvaluation(round, home.freshness()).decideNextEvent()
+                    : new ContingencyRules(round, contingency, home).decideNextEvent();
         }
         return home.nowMillis() < round.getDeadlineMillis()
                 ? EarlyGrants.decideNextEvent(round, home)
@@ -33,13 +33,10 @@ enum GrantProtocol implements RoundProtocol {
     @Override
     public Wait beginWait(RoundActor round, HomeContext home, PeerProbes probes) {
         if (round.getOutcome() != null) {
-            Wait wait = new DecidedEvaluation(round, home.freshness()).beginWait(probes);
             Contingency contingency = round.findContingency();
             return contingency == null
-                    ? wait
-                    : new Wait(
-                            Math.min(wait.untilMillis(), new ContingencyRules(round, contingency, home).beginWait()),
-                            wait.awaitedPeers());
+                    ? new DecidedEvaluation(round, home.freshness()).beginWait(probes)
+                    : new ContingencyRules(round, contingency, home).beginWait(probes);
         }
         return round.isOpen() ? EarlyGrants.beginWait(round, home, probes) : ClosingWait.beginWait(round, home, probes);
     }

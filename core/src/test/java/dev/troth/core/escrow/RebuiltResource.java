@@ -79,7 +79,10 @@ final class RebuiltResource {
             pledgesByName.put(
                     recorded.name(),
                     actor.applyRecorded(getRound(recorded), recorded, findReplaced(recorded), event.getSequence()));
-        } else if (body.hasGrantRequested() || body.hasGrantReported() || body.hasGrantEnded()) {
+        } else if (body.hasGrantRequested()
+                || body.hasGrantReported()
+                || body.hasGrantRestoredKw()
+                || body.hasGrantEnded()) {
             actor.applyGrantEvent(rounds.get(body.getRoundId()), body);
         } else if (body.hasPledgeState()) {
             pledgesByName.computeIfAbsent(body.getPledgeName(), _ -> restorePledge(body));

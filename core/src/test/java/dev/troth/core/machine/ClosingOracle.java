@@ -177,7 +177,8 @@ final class ClosingOracle {
             EscrowEvent escrow = event.getEscrow();
             if (event.getActorId().equals(resourceId)
                     && escrow.getRoundId().equals(roundId)
-                    && escrow.getPledgeName().isEmpty()) {
+                    && escrow.getPledgeName().isEmpty()
+                    && !escrow.hasGrantRestoredKw()) {
                 grantedKw.put(
                         event.getTimeMillis() - owner.clockOffsetMillis,
                         escrow.hasGrantReported()

@@ -29,6 +29,9 @@ class EscrowRebuildTest {
     @Test
     void rebuildsEachActorFromItsOwnEvents() {
         Set<Object> observed = new HashSet<>();
+        var derating = new RandomGrantTest.Workload(28);
+        derating.runAndCheck();
+        derating.east.events.forEach(event -> observed.add(getKind(event)));
         for (long seed = 0; seed < 10; seed++) {
             var workload = new ContingencyWorkload(seed);
             workload.run();

@@ -27,6 +27,7 @@ final class GrantOracle {
         long requestedKw;
         long grantedKw;
         long declinedKw;
+        long restorableKw;
         long shareKw;
         long availableKw;
         boolean isWaiting;
@@ -65,6 +66,13 @@ final class GrantOracle {
         if (grant.request == null || event.hasGrantEnded()) {
             return grant.request != null;
         }
+        if (event.hasGrantRestoredKw()) {
+            List<Load> loads = new ArrayList<>(resource.listLoads(PledgeModel::getUsedKw));
+            loads.addAll(listLoads(grant, GrantModel::getHeldKw));
+            loads.add(new Load(grant.terms.getWindow(), 1 - event.getGrantRestoredKw()));
+            return event.getGrantRestoredKw() <= grant.restorableKw
+                    && resource.getFreeKw(grant.terms.getWindow(), loads) < getTotalKw(grant);
+        }
         long grantedKw = event.getGrantReported().getGrantedKw();
         return grantedKw == grant.grantedKw
                 || (grantedKw > grant.grantedKw
@@ -83,9 +91,13 @@ final class GrantOracle {
             grant.requestedKw = grant.request.getRequestedKw();
             grant.grantedKw = grant.request.getKeepKw();
             grant.declinedKw -= requested.getConsumedKw();
+            grant.restorableKw += requested.getConsumedKw();
             grant.isWaiting = false;
             grant.isRecalled = false;
             grant.isRecallOverdue = false;
+        } else if (event.hasGrantRestoredKw()) {
+            grant.declinedKw += event.getGrantRestoredKw();
+            grant.restorableKw -= event.getGrantRestoredKw();
         } else if (event.hasGrantReported()) {
             applyTimeouts(timeMillis);
             grant.report = event.getGrantReported().toBuilder().clearTakenBy().build();

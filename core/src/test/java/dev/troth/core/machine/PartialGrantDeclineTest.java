@@ -19,6 +19,8 @@ import dev.troth.proto.RoundEvent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Declines of shared pledges that the grant does not cover. */
 class PartialGrantDeclineTest extends Scenario {
@@ -119,6 +121,47 @@ class PartialGrantDeclineTest extends Scenario {
         assertThat(getRefusal(putResource("east:plant", createResourceTerms(60)))
                         .getMessage())
                 .isEmpty();
+    }
+
+    /** The derating precedes the home's next request, follows it, or follows the parking. */
+    @ParameterizedTest
+    @CsvSource({"50, 0", "50, 500", "50, 4000", "70, 0", "70, 500", "70, 4000", "30, 500"})
+    void leavesTheRemainingCapacityToASiblingAfterADerating(long declinedKw, long delayMillis) {
+        long siblingKw = 100 - declinedKw;
+        openRound(ROUND_ID, createRoundTerms(siblingKw + 100));
+        submitAccepted(ROUND_ID, "failed", createShared("east:plant", declinedKw));
+        submitAccepted(ROUND_ID, "sibling", createShared("east:plant", siblingKw));
+        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 100));
+        federation.pause("west", DEADLINE + 8_000);
+        federation.runUntil(DEADLINE + 1_000);
+        declinePledge("east:failed");
+        federation.runFor(delayMillis);
+
+        putResources(siblingKw, "east:plant");
+        federation.runUntil(DEADLINE + 20_000);
+
+        assertThat(getPledge("east:sibling").getEffectIssued()).isTrue();
+        assertThat(hasRoundEvent(ROUND_ID, RoundEvent::hasParked)).isTrue();
+    }
+
+    @Test
+    void givesARivalNothingByADerating() {
+        openRound(ROUND_ID, createRoundTerms(150));
+        openRound("north:later", createRoundTerms(1).setDeadlineMillis(DEADLINE + 15_000));
+        submitAccepted("north:later", "rival", createShared("east:plant", 1));
+        submitAccepted(ROUND_ID, "failed", createShared("east:plant", 50));
+        submitAccepted(ROUND_ID, "sibling", createShared("east:plant", 50));
+        submitAccepted(ROUND_ID, "needed", createFirm("west:plant", 100));
+        federation.pause("west", DEADLINE + 8_000);
+        federation.runUntil(DEADLINE + 1_000);
+        declinePledge("east:failed");
+        federation.runFor(500);
+
+        putResources(90, "east:plant");
+        federation.runUntil(DEADLINE + 20_000);
+
+        assertThat(getPledge("east:sibling").getEffectIssued()).isTrue();
+        assertThat(getRound("north:later").getAbortReason()).isEqualTo(AbortReason.ABORT_REASON_TARGET_NOT_MET);
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class RandomGrantTest {
     private static final int SEED_COUNT = Math.max(30, Integer.getInteger("troth.core.seeds", 0));
 
-    private static final class Workload extends ScriptedGrants {
+    static final class Workload extends ScriptedGrants {
         private final SplittableRandom random;
         private final List<ScriptedRound> rounds = new ArrayList<>();
         private int roundCount;
@@ -140,6 +140,7 @@ class RandomGrantTest {
                         < event.getGrantReported().getGrantedKw())
                 .anyMatch(event -> event.getGrantRequested().getRequest().getIntendedKw() > 0)
                 .anyMatch(event -> event.getGrantRequested().getConsumedKw() > 0)
+                .anyMatch(EscrowEvent::hasGrantRestoredKw)
                 .anyMatch(event -> event.getGrantEnded().getConsumedKw() > 0);
     }
 }

@@ -214,4 +214,34 @@ class StandbyTest extends ContingencyScenario {
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter", "east:hydro");
     }
+
+    @Test
+    void leavesTheMaximumToARunningOwnerIfACheaperOneHasStopped() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 200));
+        acknowledgeCommitted();
+        federation.pause("north", WINDOW_START + 2 * HOUR);
+        federation.runUntil(WINDOW_START + 60_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "west:battery");
+        federation.runFor(1_500);
+
+        assertThat(getPledge("west:diesel").getEffectIssued()).isTrue();
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(250);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("west:battery");
+        federation.runUntil(WINDOW_START + 2 * HOUR);
+    }
+
+    @Test
+    void callsAnOverdueOwnerUnderTheMaximumIfNoOtherStandbyRemains() {
+        decideRound(createCappedTerms().setStandbyKw(200).setMaxKw(850), createFirm("north:peaker", 200));
+        acknowledgeCommitted();
+        federation.pause("north", DEADLINE + 70_000);
+        federation.runUntil(DEADLINE + 60_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "west:battery");
+        federation.runUntil(DEADLINE + 71_000);
+
+        assertThat(listEffects("north")).hasSize(1);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("west:battery");
+    }
 }

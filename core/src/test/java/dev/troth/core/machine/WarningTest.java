@@ -267,13 +267,13 @@ class WarningTest extends Scenario {
 
         assertThat(federation.getOrganization("west").sent.get("home"))
                 .filteredOn(StreamMessage::hasProbe)
-                .hasSizeLessThan(150)
+                .hasSizeLessThan(500)
                 .filteredOn(message -> message.getProbe().getTimeMillis() >= START + HOUR)
                 .hasSize(1);
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 5000", "20000, 8000", "200000, 12000", "1800000, 68000"})
+    @CsvSource({"1000, 5000", "20000, 8000", "200000, 12000", "1800000, 12000", "3300000, 12000"})
     void warnsIfTheHomeFailsDuringTheWindow(long outageOffsetMillis, long detectionMillis) {
         finalizeAndAcknowledge(createRoundTerms(800));
         federation.runUntil(START + HOUR + outageOffsetMillis);
