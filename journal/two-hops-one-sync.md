@@ -25,11 +25,16 @@ such a block. A round then finalized after its window, and an effect was issued 
 
 A busy organization samples for its commands anyway, so only an idle one, or one with a distant peer, pays the round trip. No rule reaches 0: an outage can follow any sample.
 
-| Option for the remaining samples (reasoning) | Why not |
+**Every block has a sample again.** With the 50 ms rule, an outage that began about 20 ms before a deadline, or just before an outcome arrived, still backdated the block:
+four new cases of `BackdatedBlockTest` failed, and pass now. A block thus has two short hops without a sync, and then two with one.
+
+| Option for hiding the sample (reasoning) | Why not |
 | --- | --- |
 | No sample for an offer that was certified before the estimate | An offer that arrives after the deadline would be accepted |
 | Followers check the time when they get the append | The leader has logged the block by then, and Raft will commit it. A follower also cannot tell a frozen leader from a slow link |
 | The request rides on the previous append, and the reply on its acknowledgement | It must follow the block's last input. That saves 4 frames, but each input waits a whole block instead of a round trip |
+| The followers' acknowledgements or signatures attest the time, and a stale block is void | The verdict must be the same on every replica, so it must be logged, which is the round trip again. Beside a dead member, the leader cannot learn whether that one has executed the block |
+| A sample only if a time near the block's changes its result | An outage has no bound, so every margin is too short |
 | A request on each arrival | The block still waits for the last one, and the frames grow with the inputs |
 | A follower attaches its reading to the commands that it forwards | A majority only in a group of 3, and only if the block has no offer and no command of the leader's own |
 

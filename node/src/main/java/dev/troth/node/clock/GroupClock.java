@@ -150,11 +150,6 @@ public final class GroupClock {
         return timeMillis;
     }
 
-    public synchronized boolean isConfirmedWithin(Duration maxAge) {
-        return confirmationInstant != null
-                && LocalInstant.readClocks(environment).isWithin(maxAge, confirmationInstant);
-    }
-
     /** Returns this replica's clock minus the group's, or 0 while the group's is unknown. */
     public long getSkewMillis() {
         OptionalLong timeMillis = getTimeMillis();

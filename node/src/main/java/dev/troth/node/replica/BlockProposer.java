@@ -296,14 +296,12 @@ final class BlockProposer {
         long minTimeMillis = state == null ? 0 : state.getTimeMillis();
         long timeMillis = Math.max(clockMillis.getAsLong(), minTimeMillis);
         if (isHeartbeatDue(current, timeMillis, nowNanos)) {
-            current.timeGate.submitBlock(
-                    draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis, timeMillis);
+            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
             current.proposedTimeMillis = timeMillis;
         }
         if (current.pacer.isPipelineFull()) {
             if (isStallBlockDue(current, nowNanos)) {
-                current.timeGate.submitBlock(
-                        draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis, timeMillis);
+                current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis);
             }
             scheduleWakeUp(nowNanos, StallPacer.INTERVAL.toNanos());
             return;
@@ -320,8 +318,7 @@ final class BlockProposer {
                     || inputs.findPriority(() -> hasInputs(current)) == InputPriority.IMMEDIATE) {
                 current.pacer.recordImmediateBlock(nowNanos);
             }
-            current.timeGate.submitBlock(
-                    draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis, timeMillis);
+            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
             current.proposedTimeMillis = timeMillis;
             delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         }

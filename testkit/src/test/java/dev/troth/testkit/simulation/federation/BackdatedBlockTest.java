@@ -19,20 +19,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An outage begins beside a dead member, well before a timer or a slice is due. */
+/** An outage begins beside a dead member, before a timer or a slice is due. */
 class BackdatedBlockTest extends TwoOrganizationScenario {
-    private static final Duration PEER_LATENCY = ofMillis(300);
-
     /** No connection times out in it. */
     private static final Duration SHORT_OUTAGE = ofMillis(2_500);
 
     enum Fault {
         FOLLOWER_PAUSED,
+        /** A write precedes the pause, so the leader's last sample is new. */
+        BUSY_FOLLOWER_PAUSED,
         LEADER_CLOCKS_FROZEN,
         /** A write precedes the freeze, so the leader's last sample looks new after it. */
         BUSY_LEADER_CLOCKS_FROZEN
     }
 
+    private Duration peerLatency = ofMillis(300);
     private long deadlineMillis;
 
     @Override
@@ -63,6 +64,30 @@ class BackdatedBlockTest extends TwoOrganizationScenario {
         assertThat(listEffects().getFirst().getLate()).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"BUSY_FOLLOWER_PAUSED", "BUSY_LEADER_CLOCKS_FROZEN"})
+    void backdatesNoDecisionIfTheOutageBeginsJustBeforeTheDeadline(Fault fault) {
+        SimulatedMachine follower = stopOneFollower(home);
+        call(home.findLeader(), putResource("plant"));
+        openPledgedRound(home, "org-1:plant");
+
+        long endMillis = runOutage(home, follower, fault, deadlineMillis - 30, SHORT_OUTAGE);
+
+        assertThat(readRound().getDecidedAtMillis()).isGreaterThanOrEqualTo(endMillis);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BUSY_FOLLOWER_PAUSED", "BUSY_LEADER_CLOCKS_FROZEN"})
+    void marksTheEffectAsLateIfTheOutageBeginsJustBeforeTheOutcomeArrives(Fault fault) {
+        peerLatency = ofMillis(30);
+        SimulatedMachine follower = stopOneFollower(participant);
+        openPledgedRound(participant, "org-2:plant");
+
+        var _ = runOutage(participant, follower, fault, runUntilDecision() + 20, SHORT_OUTAGE);
+
+        assertThat(listEffects().getFirst().getLate()).isTrue();
+    }
+
     @Test
     void issuesNoEffectIfTheOutageOutlastsTheWindow() {
         SimulatedMachine follower = stopOneFollower(participant);
@@ -85,7 +110,7 @@ class BackdatedBlockTest extends TwoOrganizationScenario {
         runUntilMillis(deadlineMillis);
         while (readRound().getStatus() != RoundStatus.ROUND_STATUS_FINALIZED) {
             assertThat(simulation.getWallMillis()).isLessThan(deadlineMillis + 2_000);
-            simulation.runFor(ofMillis(10));
+            simulation.runFor(ofMillis(1));
         }
         return readRound().getDecidedAtMillis();
     }
@@ -96,7 +121,7 @@ class BackdatedBlockTest extends TwoOrganizationScenario {
             each.getMachines().forEach(machine -> machine.setClockOffset(Duration.ZERO));
         }
         simulation.getNetwork().disableJitter();
-        simulation.getNetwork().setLatency(ofMillis(1), PEER_LATENCY);
+        simulation.getNetwork().setLatency(ofMillis(1), peerLatency);
         SimulatedReplica leader = organization.findLeader();
         List<SimulatedReplica> followers = organization.getReplicas().stream()
                 .filter(replica -> !replica.equals(leader))
@@ -131,20 +156,21 @@ class BackdatedBlockTest extends TwoOrganizationScenario {
             Duration duration) {
         SimulatedReplica leader = organization.findLeader();
         runUntilMillis(startMillis);
-        if (fault == Fault.BUSY_LEADER_CLOCKS_FROZEN) {
+        if (fault == Fault.BUSY_LEADER_CLOCKS_FROZEN || fault == Fault.BUSY_FOLLOWER_PAUSED) {
             call(leader, putResource("other"));
         }
-        SimulatedMachine paused = fault == Fault.FOLLOWER_PAUSED ? follower : leader.getMachine();
+        boolean pausesFollower = fault == Fault.FOLLOWER_PAUSED || fault == Fault.BUSY_FOLLOWER_PAUSED;
+        SimulatedMachine paused = pausesFollower ? follower : leader.getMachine();
         // A slice that is certified during the outage would cause a sample.
-        simulation.getNetwork().setLatency(ofMillis(1), SHORT_OUTAGE.plus(PEER_LATENCY));
+        simulation.getNetwork().setLatency(ofMillis(1), SHORT_OUTAGE.plus(peerLatency));
         paused.pause();
         simulation.runFor(duration);
-        if (fault != Fault.FOLLOWER_PAUSED) {
+        if (!pausesFollower) {
             paused.stepMonotonicClock(duration.negated());
             paused.setClockOffset(duration.negated());
         }
         paused.resume();
-        simulation.getNetwork().setLatency(ofMillis(1), PEER_LATENCY);
+        simulation.getNetwork().setLatency(ofMillis(1), peerLatency);
         simulation.runFor(ofSeconds(2));
         paused.setClockOffset(Duration.ZERO);
         simulation.runFor(ofSeconds(15));

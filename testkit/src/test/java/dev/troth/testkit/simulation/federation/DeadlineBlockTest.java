@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.Round;
 import dev.troth.testkit.simulation.Profile;
 import java.time.Duration;
@@ -18,34 +17,11 @@ class DeadlineBlockTest extends TwoOrganizationScenario {
         return Profile.PRODUCTION;
     }
 
-    /** A slice of a peer whose clock is ahead by more than its transit time needs a sample. */
     @BeforeEach
     void synchronizeClocks() {
         for (SimulatedOrganization organization : List.of(home, participant)) {
             organization.getMachines().forEach(machine -> machine.setClockOffset(Duration.ZERO));
         }
-    }
-
-    @Test
-    void issuesAnEffectWithoutAClockSampleSoonAfterAWrite() {
-        simulation.getNetwork().setLatency(ofMillis(1), ofMillis(1));
-        openRound(ofSeconds(5));
-        simulation.runFor(ofSeconds(1));
-        call(getReplica(0), submit("pledge"));
-        simulation.runFor(ofMillis(readRound().getTerms().getDeadlineMillis() - simulation.getWallMillis() - 10));
-        var _ = send(home.findLeader(), putResource("other"));
-        call(participant.findLeader(), putResource("other"));
-
-        simulation
-                .getNetwork()
-                .setFrameInterceptor(
-                        (sender, receiver, frame) -> sender.getOrganizationId().equals(receiver.getOrganizationId())
-                                        && frame.byteAt(0) == GroupChannel.CLOCK.getCode()
-                                ? List.of()
-                                : List.of(frame));
-        simulation.runFor(ofSeconds(1));
-
-        assertThat(listEffectIds()).hasSize(1);
     }
 
     @Test
