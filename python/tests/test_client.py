@@ -233,6 +233,15 @@ class ClientTest(unittest.TestCase):
             terms: ResourceTerms = {"capacity_kw": 90, "agents": [self.name], "product": self.name}
             self.assertEqual(self.admin.put_resource(self.name, terms, if_version=1)["version"], 2)
 
+    def test_deletes_a_resource_and_creates_it_again(self) -> None:
+        name = f"{self.name}-deleted"
+        version = self.admin.put_resource(name, {"capacity_kw": 5})["version"]
+        with self.assertRaisesRegex(ApiError, "^PERMISSION_DENIED"):
+            self.agent.delete_resource(name, version)
+        self.assertTrue(self.admin.delete_resource(name, version)["deleted"])
+        resource = self.admin.put_resource(name, *self.admin.prepare_resource_update(name, {"capacity_kw": 7}))
+        self.assertEqual((resource["capacity_kw"], resource["version"]), (7, 3))
+
     def test_never_undoes_another_write(self) -> None:
         with self.assertRaisesRegex(ApiError, "INVALID_STATE"):
             self.admin.put_resource(self.name, {"capacity_kw": 90})

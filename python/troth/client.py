@@ -106,6 +106,11 @@ class Client:
         """Returns the status of one replica, and the token's `caller`."""
         return self._send_request(Request("GET", _build_target("status"), "caller"))
 
+    def delete_resource(self, name: str, if_version: int) -> Resource:
+        """Deletes a resource that has `if_version`. Raises CAPACITY_IN_USE while it is pledged or committed."""
+        target = _build_target("resources", name, if_version=str(if_version))
+        return cast(Resource, self._send_request(Request("DELETE", target, "id")))
+
     def get_resource(self, name: str) -> Resource:
         return cast(Resource, self._send_request(Request("GET", _build_target("resources", name), "id")))
 

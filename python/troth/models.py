@@ -104,6 +104,7 @@ class EnergyBalance(TypedDict):
 class Resource(ResourceTerms):
     id: str
     version: int
+    deleted: NotRequired[bool]
     ceiling: NotRequired[ResourceTerms]
     escrow: NotRequired[list[EscrowInterval]]
     holders: NotRequired[list[EscrowHolder]]

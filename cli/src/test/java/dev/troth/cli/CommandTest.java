@@ -237,6 +237,16 @@ class CommandTest {
     }
 
     @Test
+    void deletesAResourceAndCreatesItAgain() {
+        succeed("resource put org-01:retired --capacity 1MW");
+
+        assertThat(succeed("resource delete org-01:retired")).contains("org-01:retired is deleted");
+        assertThat(succeed("resource list --organization org-01")).doesNotContain("org-01:retired");
+        assertThat(run("resource put org-01:retired --zone north").err()).contains("give --capacity");
+        assertThat(succeed("resource put org-01:retired --capacity 2MW")).containsPattern("org-01:retired +2 MW");
+    }
+
+    @Test
     void importsOnlyWhatHasChanged(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("fleet.csv"), "Name;Capacity (MW)\nf1;1,5\nf2;2\n");
         succeed("resource put org-01:f2 --capacity 1MW --zone north");

@@ -9,6 +9,7 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
+import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
@@ -151,6 +152,11 @@ public final class TrothClient implements AutoCloseable {
                                 ? resource.getCeiling()
                                 : resource.getTerms())
                 : CompletableFuture.completedFuture(resource.getTerms());
+    }
+
+    /** Requires {@code if_version}. Fails with CAPACITY_IN_USE while the resource is pledged or committed. */
+    public CompletableFuture<Resource> deleteResource(DeleteResourceRequest request) {
+        return write(TrothGrpc.getDeleteResourceMethod(), request, FinalRefusals.NONE);
     }
 
     /** Fails with the refusal that {@link #putResource} would get now, and changes nothing. */

@@ -98,7 +98,7 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
             previousTerms.mergeFrom(terms.build());
             applyOptions(terms);
         }));
-        if (request.getIfVersion() == 0 && capacityKw == null) {
+        if (previousTerms.getProduct().isEmpty() && capacityKw == null) {
             throw InputErrors.create(
                     "resource " + resolveId(resource) + " does not exist; give --capacity to create it");
         }

@@ -6,13 +6,16 @@ import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.client.TrothClient;
+import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.Resource;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code troth resource}. */
@@ -23,6 +26,7 @@ import picocli.CommandLine.Parameters;
             PutCommand.class,
             ResourceCommand.ShowCommand.class,
             ResourceCommand.ListCommand.class,
+            ResourceCommand.DeleteCommand.class,
             ImportCommand.class
         })
 public final class ResourceCommand {
@@ -59,6 +63,28 @@ public final class ResourceCommand {
         protected int execute(TrothClient client) {
             return printResource(await(client.getResource(GetResourceRequest.newBuilder()
                     .setName(resolveOwnName(resource))
+                    .build())));
+        }
+    }
+
+    @Command(name = "delete", description = "Delete a resource that is neither pledged nor committed.")
+    static final class DeleteCommand extends SingleResourceCommand {
+        @Option(names = "--if-version", paramLabel = "N", description = "Fail unless the resource has this version.")
+        @Nullable
+        Long expectedVersion;
+
+        @Override
+        protected int execute(TrothClient client) {
+            String name = resolveOwnName(resource);
+            long version = expectedVersion != null
+                    ? expectedVersion
+                    : await(client.getResource(GetResourceRequest.newBuilder()
+                                    .setName(name)
+                                    .build()))
+                            .getVersion();
+            return printResource(await(client.deleteResource(DeleteResourceRequest.newBuilder()
+                    .setName(name)
+                    .setIfVersion(version)
                     .build())));
         }
     }

@@ -41,7 +41,11 @@ final class ResourceText {
     }
 
     static void print(Resource resource, PrintWriter out) {
-        printTerms(List.of(resource), out);
+        if (resource.getDeleted()) {
+            out.println(resource.getId() + " is deleted");
+        } else {
+            printTerms(List.of(resource), out);
+        }
         printEnergyBudgets(resource, out);
         if (resource.getEscrowCount() > 0) {
             out.println();

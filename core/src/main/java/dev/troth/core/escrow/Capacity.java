@@ -22,18 +22,18 @@ final class Capacity {
 
     private final long defaultKw;
     /** A schedule step is entered as a reservation of its difference from {@link #defaultKw}. */
-    private final UsageCache usage;
+    private PowerUsage usage = new UsageSteps();
     /** One for each of {@link ResourceLimits#listBudgetLayers}. */
     private final EnergyBudgets[] layers;
 
     /** @param prunedEnergy what pruned commitments have consumed of the budgets */
     Capacity(ResourceLimits limits, List<PeriodEnergy> prunedEnergy) {
-        UsageTree schedule = new UsageTree();
+
         defaultKw = limits.terms().getCapacityKw();
         limits.terms()
                 .getScheduleList()
-                .forEach(step -> schedule.add(step.getWindow(), defaultKw - step.getCapacityKw(), 0, 0));
-        usage = new UsageCache(schedule);
+                .forEach(step -> addPower(step.getWindow(), defaultKw - step.getCapacityKw(), 0, 0));
+
         Map<Window, PeriodEnergy> prunedByPeriod = new TreeMap<>(Windows.BY_END);
         prunedEnergy.forEach(energy -> prunedByPeriod.put(energy.getPeriod(), energy));
         layers = limits.listBudgetLayers().stream()
@@ -47,7 +47,7 @@ final class Capacity {
         if (reservedKw == 0 && precommittedKw == 0 && lockedKw == 0) {
             return;
         }
-        usage.add(window, reservedKw, precommittedKw, lockedKw);
+        addPower(window, reservedKw, precommittedKw, lockedKw);
         for (EnergyBudgets budgets : layers) {
             budgets.add(window, reservedKw, precommittedKw, lockedKw);
         }
@@ -55,7 +55,7 @@ final class Capacity {
 
     /** Removes the power of a commitment. Its energy stays consumed. */
     void pruneCommitment(Window window, long kw) {
-        usage.add(window, -kw, 0, 0);
+        addPower(window, -kw, 0, 0);
         for (EnergyBudgets budgets : layers) {
             budgets.markPruned(window, kw);
         }
@@ -77,9 +77,8 @@ final class Capacity {
         return List.copyOf(prunedByPeriod.values());
     }
 
-    /** Changes no answer. */
-    void resizeCache(int windowCount) {
-        usage.resizeEntries(windowCount);
+    boolean isCompact() {
+        return usage instanceof UsageSteps;
     }
 
     void prefetchWindow(Window window, Prefetcher prefetcher) {
@@ -168,6 +167,13 @@ final class Capacity {
         }
         requested.forEach(claimed -> addLockableEnergy(claimed, -1));
         return spansByWindow;
+    }
+
+    private void addPower(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+        if (usage instanceof UsageSteps steps && steps.isFull()) {
+            usage = new UsageCache(steps.toTree());
+        }
+        usage.add(window, reservedKw, precommittedKw, lockedKw);
     }
 
     private void addLockableEnergy(WindowClaims claimed, int sign) {

@@ -3,12 +3,12 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_TOO_LARGE;
 
+import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the actors' state, so they are not stored. Input that would raise a sum above its limit is refused.
  */
 final class EscrowMemory {
-    private static final long RESOURCE_BYTES = 1_664;
-    /** Also for each subject that has pledged a resource, if it has more of those than agents. */
-    private static final long AGENT_BYTES = 768;
 
-    private static final long STEP_BYTES = 320;
-    private static final long BUDGET_BYTES = 384;
-
-    /** Also for the cache of a resource that has any window. */
-    private static final long WINDOW_BYTES = 1_024;
     /** For the first page of a round that has a pledge. */
     private static final long ROUND_BYTES = 768;
 
@@ -38,66 +30,81 @@ final class EscrowMemory {
     private static final long SHARE_OF_FREE_BYTES = 15;
 
     private final EscrowLimits limits;
-    /** A resource's windows count for the last subject that began to pledge it. */
-    private final Map<String, long[]> windowCountsBySubject = new HashMap<>();
+    private final SharedTables tables;
+    private ChargeRates rates = ChargeRates.COMPACT;
 
     private long resourceBytes;
     private long pledgeBytes;
-    private long maxPledgeBytes;
+    private int limitFactor = 1;
 
-    EscrowMemory(EscrowLimits limits) {
+    EscrowMemory(EscrowLimits limits, SharedTables tables) {
+        this.tables = tables;
         this.limits = limits;
-        maxPledgeBytes = limits.maxPledgeBytes();
     }
 
-    /** A limit below what is charged only refuses new pledges. */
-    void scalePledgeLimit(int factor) {
-        maxPledgeBytes = limits.maxPledgeBytes() * Math.max(1, factor);
+    void setLimitFactor(int factor) {
+        limitFactor = factor;
     }
 
-    /** @param recordLength of the name and the options, whose array grows by doubling */
-    static long estimatePledgeBytes(boolean isShared, long recordLength) {
-        return (isShared ? SHARED_PLEDGE_BYTES : PLEDGE_BYTES) + 2 * recordLength;
+    int getLimitFactor() {
+        return limitFactor;
+    }
+
+    void setRates(ChargeRates newRates, List<ResourceActor> resources) {
+        if (!newRates.equals(rates)) {
+            rates = newRates;
+            for (ResourceActor resource : resources) {
+                updateCharge(resource);
+                updateTermsCharge(resource);
+            }
+        }
     }
 
     long getChargedBytes() {
-        return resourceBytes + pledgeBytes;
+        return resourceBytes + getPledgeBytes();
     }
 
     /** Returns whether {@code terms} have a higher charge than {@code resource} has now. */
-    static boolean raisesCharge(ResourceActor resource, ResourceTerms terms) {
-        return estimateResourceBytes(new ResourceLimits(terms, terms), resource.getSubjectCount())
+    boolean raisesCharge(ResourceActor resource, ResourceTerms terms) {
+        return rates.estimateResourceBytes(new ResourceLimits(terms, terms), resource.getSubjectCount())
                 > resource.chargedBytes;
     }
 
     /** Call it after each change to the terms, the subjects or the holdings of {@code resource}. */
     void updateCharge(ResourceActor resource) {
-        int windowCount = resource.getHoldings().getWindowCount();
-        windowCount += windowCount > 0 ? 1 : 0;
-        pledgeBytes += WINDOW_BYTES * (windowCount - resource.chargedWindowCount);
-        if (resource.chargedSubjectCount == resource.getSubjectCount()) {
-            addSubjectWindows(resource, resource.chargedSubjectCount, windowCount - resource.chargedWindowCount);
-        } else {
-            addSubjectWindows(resource, resource.chargedSubjectCount, -resource.chargedWindowCount);
-            addSubjectWindows(resource, resource.getSubjectCount(), windowCount);
-        }
-        resource.chargedWindowCount = windowCount;
-        if (resource.chargedVersion != resource.getVersion()
-                || resource.chargedSubjectCount != resource.getSubjectCount()) {
-            long bytes = estimateResourceBytes(resource.getHoldings().getLimits(), resource.getSubjectCount());
-            resourceBytes += bytes - resource.chargedBytes;
-            resource.chargedBytes = bytes;
-            resource.chargedVersion = resource.getVersion();
+        int windowBytes = rates.estimateWindowBytes(resource.getHoldings());
+        boolean hasNewSubject = resource.chargedSubjectCount != resource.getSubjectCount();
+        if (hasNewSubject || windowBytes != resource.chargedWindowBytes) {
+            addWindowBytes(resource, -resource.chargedWindowBytes);
             resource.chargedSubjectCount = resource.getSubjectCount();
+            resource.chargedWindowBytes = windowBytes;
+            addWindowBytes(resource, windowBytes);
+        }
+        if (hasNewSubject || resource.chargedVersion != resource.getVersion()) {
+            updateTermsCharge(resource);
         }
     }
 
-    /** Call it after {@code round} has gained a pledge or may have retired. */
-    void updateCharge(Participation round) {
-        RoundPledges pledges = round.getPledges();
-        long bytes = round.isRetired() || pledges.getOfferedCount() == 0 ? 0 : ROUND_BYTES + pledges.getByteCount();
-        pledgeBytes += bytes - pledges.chargedBytes;
-        pledges.chargedBytes = bytes;
+    /** A pledge counts, also for its subject, until its round retires. That includes a refused one. */
+    void chargePledge(ResourceActor resource, OwnPledge pledge) {
+        RoundPledges round = pledge.getRound();
+        long bytes = estimatePledgeBytes(pledge);
+        resource.getSubject(pledge.getSubjectIndex()).chargedBytes += bytes;
+        bytes += round.chargedBytes == 0 ? ROUND_BYTES : 0;
+        round.chargedBytes += bytes;
+        pledgeBytes += bytes;
+    }
+
+    /** Takes a retired round, any number of times. */
+    void releaseRound(RoundPledges round, Resources resources) {
+        if (round.chargedBytes > 0) {
+            for (OwnPledge pledge : round.listPledges()) {
+                resources.getOwner(pledge).getSubject(pledge.getSubjectIndex()).chargedBytes -=
+                        estimatePledgeBytes(pledge);
+            }
+            pledgeBytes -= round.chargedBytes;
+            round.chargedBytes = 0;
+        }
     }
 
     /** Returns why {@code resource}, which is null if it is new, cannot have {@code newLimits}; or null. */
@@ -106,24 +113,24 @@ final class EscrowMemory {
         return checkResourceBytes("terms of resource " + resourceId + " need ", computeAddedBytes(resource, newLimits));
     }
 
-    static long computeAddedBytes(@Nullable ResourceActor resource, ResourceLimits newLimits) {
+    long computeAddedBytes(@Nullable ResourceActor resource, ResourceLimits newLimits) {
         return resource == null
-                ? estimateResourceBytes(newLimits, 0)
-                : estimateResourceBytes(newLimits, resource.getSubjectCount()) - resource.chargedBytes;
+                ? rates.estimateResourceBytes(newLimits, 0)
+                : rates.estimateResourceBytes(newLimits, resource.getSubjectCount()) - resource.chargedBytes;
     }
 
     long getFreeResourceBytes() {
-        return Math.max(0, limits.maxResourceBytes() - resourceBytes);
+        return Math.max(0, getMaxResourceBytes() - resourceBytes);
     }
 
     /** Returns why {@code subject} cannot add a pledge in {@code window}, or null. */
     @Nullable
     ApiError checkPledge(ResourceActor resource, String subject, Window window, boolean isShared) {
-        if (pledgeBytes >= maxPledgeBytes) {
+        if (getPledgeBytes() >= getMaxPledgeBytes()) {
             return ApiErrors.create(
                     ERROR_CODE_OVERLOADED,
                     "this organization's commitments and its pledges in unfinished rounds have reached the limit of "
-                            + maxPledgeBytes + " bytes of memory");
+                            + getMaxPledgeBytes() + " bytes of memory");
         }
         Holdings holdings = resource.getHoldings();
         SharedClaims claims = holdings.getClaims();
@@ -146,52 +153,68 @@ final class EscrowMemory {
                 ? null
                 : checkResourceBytes(
                         "the first pledge of subject=" + subject + " on resource " + resource.getId() + " needs ",
-                        estimateResourceBytes(holdings.getLimits(), resource.getSubjectCount() + 1)
+                        rates.estimateResourceBytes(holdings.getLimits(), resource.getSubjectCount() + 1)
                                 - resource.chargedBytes);
     }
 
     /** Returns whether so little is free that a subject can have reached its share. */
     boolean isScarce(long remainingHeapBytes) {
-        return pledgeBytes / SHARE_OF_FREE_BYTES > getFreePledgeBytes(remainingHeapBytes);
+        return getPledgeBytes() / SHARE_OF_FREE_BYTES > getFreePledgeBytes(remainingHeapBytes);
     }
 
-    /**
-     * Returns why {@code subject} has to leave the free memory to others, or null.
-     *
-     * @param undecidedBytes of the subject's pledges in rounds without an outcome
-     */
+    /** Returns why {@code subject} has to leave the free memory to others, or null. */
     @Nullable
-    ApiError checkSubjectShare(
-            String subject, @Nullable ResourceActor resource, long undecidedBytes, long remainingHeapBytes) {
-        long windowCount = getSubjectWindowCount(subject);
+    ApiError checkSubjectShare(String subject, @Nullable ResourceActor resource, long remainingHeapBytes) {
+        Subject known = tables.findSubject(subject);
+        long usedBytes = known == null ? 0 : known.chargedBytes;
         if (resource != null && resource.getSubjectCount() > 0) {
-            windowCount = Math.max(
-                    windowCount, getSubjectWindowCount(resource.getSubjects().getLast()));
+            usedBytes = Math.max(usedBytes, resource.getSubject(resource.getSubjectCount() - 1).chargedBytes);
         }
         long freeBytes = getFreePledgeBytes(remainingHeapBytes);
-        return undecidedBytes + WINDOW_BYTES * windowCount <= SHARE_OF_FREE_BYTES * freeBytes
+        return usedBytes <= SHARE_OF_FREE_BYTES * freeBytes
                 ? null
                 : ApiErrors.create(
                         ERROR_CODE_OVERLOADED,
                         "the pledges and commitments of subject=" + subject + " have reached their share of this"
-                                + " organization's limit of " + maxPledgeBytes
+                                + " organization's limit of " + getMaxPledgeBytes()
                                 + " bytes, or of its heap; the last " + freeBytes + " bytes are for other subjects");
     }
 
     private long getFreePledgeBytes(long remainingHeapBytes) {
-        return Math.max(0, Math.min(remainingHeapBytes, maxPledgeBytes - pledgeBytes));
+        return Math.max(0, Math.min(remainingHeapBytes, getMaxPledgeBytes() - getPledgeBytes()));
     }
 
-    private long getSubjectWindowCount(String subject) {
-        long[] counter = windowCountsBySubject.get(subject);
-        return counter == null ? 0 : counter[0];
+    private long getMaxPledgeBytes() {
+        return limits.maxPledgeBytes() * limitFactor;
     }
 
-    private void addSubjectWindows(ResourceActor resource, int subjectCount, int windowCount) {
-        if (subjectCount > 0 && windowCount != 0) {
-            windowCountsBySubject.computeIfAbsent(resource.getSubject(subjectCount - 1), _ -> new long[1])[0] +=
-                    windowCount;
+    private long getMaxResourceBytes() {
+        return limits.maxResourceBytes() * limitFactor;
+    }
+
+    private long getPledgeBytes() {
+        return pledgeBytes + (rates.chargesNamedRounds() ? tables.namedRounds.getChargedBytes() : 0);
+    }
+
+    /** A resource's windows count for the last subject that began to pledge it. */
+    private void addWindowBytes(ResourceActor resource, long bytes) {
+        pledgeBytes += bytes;
+        if (resource.chargedSubjectCount > 0) {
+            resource.getSubject(resource.chargedSubjectCount - 1).chargedBytes += bytes;
         }
+    }
+
+    private void updateTermsCharge(ResourceActor resource) {
+        long bytes = rates.estimateResourceBytes(resource.getHoldings().getLimits(), resource.getSubjectCount());
+        resourceBytes += bytes - resource.chargedBytes;
+        resource.chargedBytes = bytes;
+        resource.chargedVersion = resource.getVersion();
+    }
+
+    /** The array of names and options grows by doubling. */
+    private static long estimatePledgeBytes(OwnPledge pledge) {
+        return (pledge.isSet(PledgeField.SHARED) ? SHARED_PLEDGE_BYTES : PLEDGE_BYTES)
+                + 2 * (pledge.get(PledgeField.NAME_LENGTH) + pledge.get(PledgeField.OPTIONS_LENGTH));
     }
 
     /** Returns why no pledge can be sent to {@code homeId}, or null. Homes that do not answer cannot block the others. */
@@ -207,15 +230,16 @@ final class EscrowMemory {
     }
 
     private @Nullable ApiError checkResourceBytes(String prefix, long addedBytes) {
-        if (addedBytes <= 0 || resourceBytes + addedBytes <= limits.maxResourceBytes()) {
+        if (addedBytes <= 0 || resourceBytes + addedBytes <= getMaxResourceBytes()) {
             return null;
         }
         return ApiErrors.create(
                 ERROR_CODE_TOO_LARGE,
                 prefix + addedBytes + " more bytes of memory, but this organization's resources take " + resourceBytes
-                        + " of at most " + limits.maxResourceBytes() + ", at " + RESOURCE_BYTES + " a resource, "
-                        + AGENT_BYTES + " an agent, " + STEP_BYTES + " a schedule step and " + BUDGET_BYTES
-                        + " an energy budget; remove past steps and budgets");
+                        + " of at most " + getMaxResourceBytes() + ", at " + rates.resourceBytes() + " a resource, "
+                        + rates.agentBytes() + " an agent, " + ChargeRates.STEP_BYTES + " a schedule step and "
+                        + ChargeRates.BUDGET_BYTES
+                        + " an energy budget; remove past steps and budgets, or raise pledge_memory_gib");
     }
 
     private static ApiError createWindowError(ResourceActor resource, String holdings, int limit) {
@@ -223,17 +247,5 @@ final class EscrowMemory {
                 ERROR_CODE_OVERLOADED,
                 "resource " + resource.getId() + " has " + holdings + " in " + limit
                         + " different windows, which is the limit");
-    }
-
-    private static long estimateResourceBytes(ResourceLimits limits, int subjectCount) {
-        int agentCount = Math.max(1, Math.max(limits.terms().getAgentsCount(), subjectCount));
-        return RESOURCE_BYTES
-                + AGENT_BYTES * agentCount
-                + estimateLimitBytes(limits.terms())
-                + (limits.isLowered() ? estimateLimitBytes(limits.ceiling()) : 0);
-    }
-
-    private static long estimateLimitBytes(ResourceTerms terms) {
-        return STEP_BYTES * terms.getScheduleCount() + BUDGET_BYTES * terms.getEnergyBudgetsCount();
     }
 }

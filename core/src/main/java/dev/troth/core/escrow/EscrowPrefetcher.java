@@ -100,19 +100,17 @@ public final class EscrowPrefetcher {
         }
         for (ResourceActor resource : owners) {
             prefetcher.touch(resource.getId());
-            resource.getHoldings().prefetchCommittedHolds(prefetcher);
         }
         for (RoundPledges round : undecided) {
             round.prefetchGrants(prefetcher);
         }
     }
 
-    /** Prefetches what ending the holds of the pledges that {@code changes} resolve reads, unless that is deferred. */
+    /** Prefetches what ending the holds of the pledges that {@code changes} resolve reads. */
     void prefetchResolutions(Participation round, List<PledgeChange> changes) {
         List<ResourceActor> owners = new ArrayList<>();
-        for (int index = 0; index < changes.size(); index++) {
-            PledgeChange change = changes.get(index);
-            if (change.event() instanceof PledgeEvent.Resolved && !PledgeChange.startsPlainEffect(changes, index)) {
+        for (PledgeChange change : changes) {
+            if (change.event() instanceof PledgeEvent.Resolved) {
                 owners.add(resources.getOwner(change.pledge()));
             }
         }

@@ -42,7 +42,7 @@ final class EscrowRecorder {
     private final PledgeIndexes indexes;
     private final EscrowMessages messages;
     private final LockScheduler locks;
-    private final ConversionScheduler conversions = new ConversionScheduler();
+
     /** The rounds in which this block's commands declined a committed pledge. Each is solved once, at the block's end. */
     private final Set<Participation> declinedRounds = new LinkedHashSet<>();
 
@@ -67,8 +67,7 @@ final class EscrowRecorder {
                 (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)),
                 this::recordReport);
         restorePledges(liveRounds);
-        liveRounds.forEach(this::restoreSubjectUsage);
-        liveRounds.forEach(resources.getMemory()::updateCharge);
+        liveRounds.forEach(this::restoreCharges);
     }
 
     void restoreGrant(GrantRow row) {
@@ -200,7 +199,7 @@ final class EscrowRecorder {
         declinedRounds.forEach(round -> round.getPledges().runWithoutCachingPages(() -> recordLostDependents(round)));
         declinedRounds.clear();
         locks.endBlock();
-        conversions.endBlock();
+
         messages.getApplied().endBlock();
         EscrowOutput ended = output;
         output = new EscrowOutput();
@@ -230,13 +229,13 @@ final class EscrowRecorder {
         OwnPledge pledge = resource.applyRecorded(round.getPledges(), event, decision.replaced(), sequence);
         indexes.applyRecorded(round, event, pledge);
         addSubjectUsage(round, pledge, 1);
-        conversions.addPledgeAllowance();
+
         if (event.terms().hasCondition()) {
             ConditionHints.storeHint(
                     pledge, event.terms().getCondition(), round.getTerms().getTargetKw(), resources);
         }
         resources.updateIndexes(resource);
-        resources.getMemory().updateCharge(round);
+        resources.getMemory().chargePledge(resource, pledge);
         locks.requestPass(resource, round.getWindow(), log.getTimeMillis());
         rounds.markChanged(round);
         messages.sendOffer(round, event, resource);
@@ -245,16 +244,7 @@ final class EscrowRecorder {
 
     private void recordChanges(Participation round, List<PledgeChange> changes) {
         long cancelledKw = 0;
-        for (int index = 0; index < changes.size(); index++) {
-            PledgeChange change = changes.get(index);
-            if (PledgeChange.startsPlainEffect(changes, index)) {
-                recordPlainEffect(
-                        round,
-                        change.pledge(),
-                        change.event(),
-                        changes.get(++index).event());
-                continue;
-            }
+        for (PledgeChange change : changes) {
             recordEvent(round, change.pledge(), change.event());
             recordOutdatedWarning(round, change.pledge());
             if (change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
@@ -270,7 +260,7 @@ final class EscrowRecorder {
                             .setUnconditionalKwCancelled(cancelledKw)
                             .build());
         }
-        resources.getMemory().updateCharge(round);
+        releaseIfRetired(round);
     }
 
     private void recordOutdatedWarning(Participation round, OwnPledge pledge) {
@@ -318,22 +308,6 @@ final class EscrowRecorder {
             case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
             default -> {}
         }
-    }
-
-    /** A faster equivalent of recording both events. Most pledges end this way. */
-    private void recordPlainEffect(Participation round, OwnPledge pledge, PledgeEvent resolution, PledgeEvent effect) {
-        ResourceActor resource = resources.getOwner(pledge);
-        appendEvent(resource, pledge, resolution);
-        appendEvent(resource, pledge, effect);
-        resource.applyPlainEffect(pledge);
-        conversions.addResource(resource);
-        resources.getPruning().scheduleTimer(resource);
-        if (resource.hasLockRequests()) {
-            locks.requestPass(resource, log.getTimeMillis());
-        }
-        rounds.markChanged(round);
-        addSubjectUsage(round, pledge, -1);
-        addEffect(round, pledge, pledge.getKw(), /* late= */ false);
     }
 
     private void addEffect(Participation round, OwnPledge pledge, long kw, boolean late) {
@@ -400,12 +374,19 @@ final class EscrowRecorder {
     }
 
     private void addSubjectUsage(Participation round, OwnPledge pledge, int sign) {
-        String subject = resources.getOwner(pledge).getSubject(pledge.getSubjectIndex());
+        String subject = resources.getOwner(pledge).getSubject(pledge.getSubjectIndex()).name;
         indexes.getSubjectUsage().addPledge(round.getHomeId(), subject, pledge, sign);
     }
 
-    private void restoreSubjectUsage(Participation round) {
+    private void releaseIfRetired(Participation round) {
+        if (round.isRetired()) {
+            resources.getMemory().releaseRound(round.getPledges(), resources);
+        }
+    }
+
+    private void restoreCharges(Participation round) {
         for (OwnPledge pledge : round.getPledges().listPledges()) {
+            resources.getMemory().chargePledge(resources.getOwner(pledge), pledge);
             if (pledge.isPending() || (pledge.wasAccepted() && round.getOutcome() == null)) {
                 addSubjectUsage(round, pledge, 1);
             }

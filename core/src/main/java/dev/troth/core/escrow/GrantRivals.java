@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the rounds that have the capacity which a claim lacks. It serves one {@link GrantPass}, and indexes on demand. */
 final class GrantRivals {
-    private record WindowRounds(Window window, Set<RoundPledges> rounds) implements WindowMap.Value {
-        @Override
-        public Window getWindow() {
-            return window;
+    private static final class WindowRounds extends WindowMap.Node<WindowRounds> {
+        final Set<RoundPledges> rounds = new LinkedHashSet<>();
+
+        WindowRounds(Window window) {
+            super(window);
         }
     }
 
@@ -58,7 +59,7 @@ final class GrantRivals {
     }
 
     private WindowMap<WindowRounds> indexRounds(Stream<OwnPledge> locks, Predicate<Grant> filter) {
-        WindowMap<WindowRounds> index = new WindowMap<>(window -> new WindowRounds(window, new LinkedHashSet<>()));
+        WindowMap<WindowRounds> index = new WindowMap<>(WindowRounds::new);
         Stream<Grant> grants = resource.getHoldings().getGrants().listByPriority().stream();
         Stream.concat(locks.map(OwnPledge::getRound), grants.filter(filter).map(grant -> grant.round))
                 .forEach(round -> {

@@ -26,21 +26,22 @@ import org.jspecify.annotations.Nullable;
 
 /** What rounds have of one resource, by window and by round. Apart from commitments and grants, it derives from the live pledges. */
 final class Holdings {
+    /** Up to this many windows and schedule steps together, the usage fits in {@link UsageSteps}. */
+    private static final int MAX_COMPACT_WINDOW_COUNT = UsageSteps.MAX_STEP_COUNT / 2 - 1;
+
     private final WindowMap<Reservation> reservations;
-    private final List<Reservation> changedCommitments = new ArrayList<>();
-    private final PledgeLinks links;
-    private @Nullable CommittedHolds committedHolds;
-    private final SharedClaims claims;
+    private @Nullable List<Reservation> changedCommitments;
+    private final SharedTables tables;
+    private SharedClaims claims = SharedClaims.NONE;
     private int sharedPledgeCount;
     private Grants grants = Grants.NONE;
     private final PruningState pruning;
     private ResourceLimits limits;
     private Capacity capacity;
 
-    Holdings(ResourceRow row, ResourceHeadRow head, PledgeLinks links) {
-        reservations = new WindowMap<>(window -> new Reservation(window, links));
-        this.links = links;
-        claims = new SharedClaims(links);
+    Holdings(ResourceRow row, ResourceHeadRow head, SharedTables tables) {
+        reservations = new WindowMap<>(tables.reservationFactory);
+        this.tables = tables;
         pruning = new PruningState(head);
         limits = new ResourceLimits(row.getTerms(), row.hasCeiling() ? row.getCeiling() : row.getTerms());
         capacity = new Capacity(limits, row.getPrunedEnergyList());
@@ -72,10 +73,11 @@ final class Holdings {
         return result;
     }
 
-    void restoreCommitment(CommitmentRow row) {
-        reservations.getOrCreate(row.getWindow()).restoreCommitment(row);
-        capacity.add(row.getWindow(), row.getCommittedKw(), 0, 0);
-        pruning.restoreCommitment(row.getWindow());
+    /** @param window equal to that of {@code row} */
+    void restoreCommitment(CommitmentRow row, Window window) {
+        reservations.getOrCreate(window).restoreCommitment(row);
+        capacity.add(window, row.getCommittedKw(), 0, 0);
+        pruning.restoreCommitment(window);
     }
 
     /** Accounts for a change to {@code pledge}, and returns whether it changed anything here. */
@@ -94,6 +96,9 @@ final class Holdings {
             }
             int liveCount = (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
             sharedPledgeCount += liveCount;
+            if (claims.equals(SharedClaims.NONE)) {
+                claims = new SharedClaims(tables.links);
+            }
             claims.updatePledge(pledge, liveCount, heldKw, lockedKw, precommittedKw);
             capacity.add(pledge.getWindow(), committedKw, precommittedKw, lockedKw);
             Grant grant = pledge.getRound().hasGrants() ? grants.find(pledge.getRound()) : null;
@@ -111,31 +116,8 @@ final class Holdings {
         if (!after.live()) {
             pruning.endLivePledge(pledge.getWindow());
         }
-        resizeCache();
+
         return true;
-    }
-
-    /** Accounts for the commitment in full of a firm pledge. */
-    void commitHold(OwnPledge pledge) {
-        if (committedHolds == null) {
-            committedHolds = new CommittedHolds();
-        } else if (committedHolds.isFull()) {
-            committedHolds.drainAll(this::convertHold);
-        }
-        committedHolds.addHold(pledge.getWindow(), pledge.page.getLink(pledge.slot), pledge.getKw());
-        pledge.page.setLink(pledge.slot, PledgeLinks.NONE);
-        pruning.addCommitment(pledge.getWindow());
-    }
-
-    /** Converts the {@link CommittedHolds}, and returns their number. */
-    int convertHolds() {
-        if (committedHolds == null) {
-            return 0;
-        }
-        int count = committedHolds.size();
-        committedHolds.drainAll(this::convertHold);
-        committedHolds = null;
-        return count;
     }
 
     Grant getOrCreateGrant(ResourceActor resource, RoundPledges round) {
@@ -152,7 +134,6 @@ final class Holdings {
         capacity.add(grant.getWindow(), 0, 0, grant.getHeldKw() - previousKw);
         if (grant.hasEnded()) {
             pruning.endLivePledge(grant.getWindow());
-            resizeCache();
         }
     }
 
@@ -179,7 +160,7 @@ final class Holdings {
 
     /** A declined commitment stays consumed for other rounds; it only stops preventing a lower capacity. */
     void declineCommitment(Window window, long kw) {
-        convertHoldsIn(window);
+
         Reservation reservation = reservations.find(window);
         if (reservation != null && reservation.committedKw > 0) {
             reservation.declinedKw += kw;
@@ -228,7 +209,9 @@ final class Holdings {
     }
 
     void captureCommitments(String resourceId, List<RowSource> sources) {
-        convertHolds();
+        if (changedCommitments == null) {
+            return;
+        }
         Set<Window> deletedWindows = new HashSet<>();
         for (Reservation reservation : changedCommitments) {
             reservation.changed = false;
@@ -239,7 +222,22 @@ final class Holdings {
                 sources.add(reservation.captureCommitment(resourceId));
             }
         }
-        changedCommitments.clear();
+        changedCommitments = null;
+    }
+
+    /** Frees what only earlier holdings needed. It changes no answer. */
+    void releaseUnusedMemory() {
+        if (!hasClaims()) {
+            claims = SharedClaims.NONE;
+        }
+        if (!capacity.isCompact() && isCompact() && grants.isEmpty()) {
+            capacity = createCapacity(limits, capacity.listPrunedEnergy(), /* withDeclined= */ true);
+        }
+    }
+
+    /** Returns whether the resource has so few windows and steps that it needs no {@link UsageTree}. */
+    boolean isCompact() {
+        return getWindowCount() + limits.terms().getScheduleCount() <= MAX_COMPACT_WINDOW_COUNT;
     }
 
     void captureGrants(List<RowSource> sources) {
@@ -267,7 +265,7 @@ final class Holdings {
 
     /** The caller must not change the map. */
     WindowMap<Reservation> getReservations() {
-        convertHolds();
+
         return reservations;
     }
 
@@ -299,14 +297,6 @@ final class Holdings {
     void prefetchWindow(Window window, Prefetcher prefetcher) {
         reservations.prefetch(window, prefetcher);
         capacity.prefetchWindow(window, prefetcher);
-    }
-
-    /** Prefetches what {@link #commitHold} reads. */
-    void prefetchCommittedHolds(Prefetcher prefetcher) {
-        prefetcher.touch(pruning.getNextEndMillis());
-        if (committedHolds != null) {
-            committedHolds.prefetchEnd(prefetcher);
-        }
     }
 
     int getSharedPledgeCount() {
@@ -341,35 +331,14 @@ final class Holdings {
 
     private void removeCommitment(Reservation reservation) {
         reservations.remove(reservation.window);
-        reservation.committedKw = 0;
+        reservation.removeCommitment();
         markChanged(reservation);
-        resizeCache();
-    }
-
-    private void resizeCache() {
-        capacity.resizeCache(getWindowCount());
     }
 
     private void addCommitment(Reservation reservation, RoundPledges round, long kw) {
-        // A reservation names its first rounds.
-        convertHoldsIn(reservation.window);
+
         reservation.addCommitment(round.getId(), kw);
         pruning.addCommitment(reservation.window);
-        markChanged(reservation);
-    }
-
-    private void convertHoldsIn(Window window) {
-        if (committedHolds != null) {
-            committedHolds.drainWindow(window, this::convertHold);
-        }
-    }
-
-    private void convertHold(int node, long kw) {
-        RoundPledges round = links.getRound(node);
-        Reservation reservation = reservations.getOrCreate(round.getWindow());
-        reservation.addCommitment(round.getId(), kw);
-        reservation.firmKw -= kw;
-        reservation.removeNode(node);
         markChanged(reservation);
     }
 
@@ -384,6 +353,9 @@ final class Holdings {
     private void markChanged(Reservation reservation) {
         if (!reservation.changed) {
             reservation.changed = true;
+            if (changedCommitments == null) {
+                changedCommitments = new ArrayList<>(2);
+            }
             changedCommitments.add(reservation);
         }
     }

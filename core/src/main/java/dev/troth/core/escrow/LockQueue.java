@@ -25,6 +25,9 @@ final class LockQueue {
     private static final Comparator<OwnPledge> BY_EXPIRY =
             Comparator.comparingLong(OwnPledge::getQueuedUntilMillis).thenComparing(OwnPledge.PRIORITY);
 
+    /** Of every resource that has never had a lock or a request. It never changes. */
+    static final LockQueue NONE = new LockQueue();
+
     /** The requests for exactly one window. */
     static final class Requests {
         final Window window;

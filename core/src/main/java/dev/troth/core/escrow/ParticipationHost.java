@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds every round that was announced to this organization, and records their participation events. */
 public final class ParticipationHost {
-    private static final int RECENT_WINDOW_COUNT = 256;
 
     /** It precedes every valid id. */
     private static final String LOWEST_ROUND_ID = " : ";
@@ -45,8 +44,7 @@ public final class ParticipationHost {
     /** Searching the undecided rounds for one costs as much as visiting this many. */
     private static final int VISITS_PER_SEARCH = 16;
 
-    /** A direct-mapped cache. Rounds with equal windows share one instance, which stays in the processor's cache. */
-    private final @Nullable Window[] recentWindows = new Window[RECENT_WINDOW_COUNT];
+    private final WindowInterner windows = new WindowInterner();
 
     private final StateReader store;
     private final IntFunction<String> resourceIds;
@@ -252,14 +250,7 @@ public final class ParticipationHost {
     }
 
     private Participation createRound(ParticipationRow row) {
-        Window window = row.getTerms().getWindow();
-        int slot = Windows.getCacheSlot(window, RECENT_WINDOW_COUNT);
-        Window recent = recentWindows[slot];
-        if (recent == null || !Windows.isSame(recent, window)) {
-            recent = Windows.create(window.getStartMillis(), window.getEndMillis());
-            recentWindows[slot] = recent;
-        }
-        return createRound(row, recent);
+        return createRound(row, windows.internWindow(row.getTerms().getWindow()));
     }
 
     private Participation createRound(ParticipationRow row, Window window) {

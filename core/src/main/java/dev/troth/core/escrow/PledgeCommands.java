@@ -72,6 +72,9 @@ final class PledgeCommands {
         if (resource == null) {
             return refuse(ERROR_CODE_NOT_FOUND, "resource=" + terms.getResource() + " does not exist");
         }
+        if (resource.isDeleted() && indexes.getNames().find(request.getName(), storedNames) == null) {
+            return refuse(ERROR_CODE_NOT_FOUND, "resource=" + terms.getResource() + " is deleted");
+        }
         if (!resource.isOperatedBy(caller)) {
             return denyPermission(caller, "pledge resource " + resource.getId());
         }
@@ -238,6 +241,7 @@ final class PledgeCommands {
                 if (resources
                                 .getOwner(pledge)
                                 .getSubject(pledge.getSubjectIndex())
+                                .name
                                 .equals(caller.getSubject())
                         && pledge.hasTerms(request.getTerms())) {
                     return reply(pledge.toView());

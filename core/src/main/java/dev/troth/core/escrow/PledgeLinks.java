@@ -6,10 +6,14 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of every {@link PledgeList} of one organization, as integers in one array. A node names its round by a
+ * Lists of live pledges, each in the order in which they were recorded, as integers in one array. A pledge is in at most
+ * one list: that of its {@link Reservation} or its {@link SharedClaim}. A list is identified by its first node, whose
+ * predecessor is the last. A node names its round by a
  * slot in a table, so linking a pledge writes no reference that the garbage collector would have to track.
  */
 final class PledgeLinks {
@@ -26,7 +30,6 @@ final class PledgeLinks {
     private final List<@Nullable RoundPledges> rounds = new ArrayList<>();
     private final Deque<Integer> freeRoundSlots = new ArrayDeque<>();
 
-    /** The fields of {@link #NONE} absorb the writes to a missing neighbor. */
     private int[] nodes = new int[INITIAL_NODE_COUNT * FIELD_COUNT];
 
     private int nodeCount = 1;
@@ -35,42 +38,76 @@ final class PledgeLinks {
 
     private int freeNodeCount;
 
-    /** Returns a new node for {@code pledge} that follows {@code lastNode}, which ends a list or is {@link #NONE}. */
-    int append(int lastNode, OwnPledge pledge) {
-        int node = allocateNode();
-        set(node, ROUND_SLOT, retainRound(pledge.getRound()));
-        set(node, PLEDGE_INDEX, pledge.getIndex());
-        set(node, PREVIOUS, lastNode);
-        set(node, NEXT, NONE);
-        set(lastNode, NEXT, node);
-        return node;
+    /** Returns the list's new first node. Requires that {@code pledge} is in no other list. A member keeps its position. */
+    int setMembership(int firstNode, OwnPledge pledge, boolean isMember) {
+        int node = pledge.page.getLink(pledge.slot);
+        if (isMember && node == NONE) {
+            return appendPledge(firstNode, pledge);
+        }
+        if (!isMember && node != NONE) {
+            pledge.page.setLink(pledge.slot, NONE);
+            return removeNode(firstNode, node);
+        }
+        return firstNode;
     }
 
-    /** Joins the neighbors of {@code node}, and frees it. */
-    void remove(int node) {
+    Stream<OwnPledge> streamPledges(int firstNode) {
+        return IntStream.iterate(firstNode, node -> node != NONE, this::getNext).mapToObj(this::getPledge);
+    }
+
+    /** Returns what each pledge holds. Requires that there are {@code pledgeCount}. */
+    long[] listHeldKw(int firstNode, int pledgeCount) {
+        long[] heldKw = new long[pledgeCount];
+        for (int index = 0, node = firstNode; index < pledgeCount; index++, node = getNext(node)) {
+            heldKw[index] = getPledge(node).getHeldKw();
+        }
+        return heldKw;
+    }
+
+    private int appendPledge(int firstNode, OwnPledge pledge) {
+        int node = allocateNode();
+        pledge.page.setLink(pledge.slot, node);
+        set(node, ROUND_SLOT, retainRound(pledge.getRound()));
+        set(node, PLEDGE_INDEX, pledge.getIndex());
+        set(node, NEXT, NONE);
+        if (firstNode == NONE) {
+            set(node, PREVIOUS, node);
+            return node;
+        }
+        set(node, PREVIOUS, getPrevious(firstNode));
+        set(getPrevious(firstNode), NEXT, node);
+        set(firstNode, PREVIOUS, node);
+        return firstNode;
+    }
+
+    private int removeNode(int firstNode, int node) {
         RoundPledges round = getRound(node);
-        set(getPrevious(node), NEXT, getNext(node));
-        set(getNext(node), PREVIOUS, getPrevious(node));
+        int nextNode = getNext(node);
+        if (node != firstNode) {
+            set(getPrevious(node), NEXT, nextNode);
+        }
+        set(nextNode == NONE ? firstNode : nextNode, PREVIOUS, getPrevious(node));
         freeNodes[freeNodeCount++] = node;
         if (--round.linkCount == 0) {
             rounds.set(round.linkSlot, null);
             freeRoundSlots.push(round.linkSlot);
         }
+        return node == firstNode ? nextNode : firstNode;
     }
 
-    int getPrevious(int node) {
+    private int getPrevious(int node) {
         return get(node, PREVIOUS);
     }
 
-    int getNext(int node) {
+    private int getNext(int node) {
         return get(node, NEXT);
     }
 
-    OwnPledge getPledge(int node) {
+    private OwnPledge getPledge(int node) {
         return getRound(node).getPledge(get(node, PLEDGE_INDEX));
     }
 
-    RoundPledges getRound(int node) {
+    private RoundPledges getRound(int node) {
         return Objects.requireNonNull(rounds.get(get(node, ROUND_SLOT)));
     }
 

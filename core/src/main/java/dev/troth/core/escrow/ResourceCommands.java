@@ -1,6 +1,7 @@
 package dev.troth.core.escrow;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 
 import dev.troth.core.actor.Refusals;
@@ -50,7 +51,8 @@ final class ResourceCommands {
                 // Any other put of the ceiling asks to undo the agent's limits.
                 isRepeat &= resource.isCeilingBaseVersion(request.getIfVersion());
             }
-            return new Decision(null, isRepeat ? null : createVersionError(request, resourceId, version));
+            return new Decision(
+                    null, isRepeat ? null : createVersionError(request.getIfVersion(), resourceId, resource));
         }
         if (isUnchanged && !request.hasIfVersion()) {
             return new Decision(null, null);
@@ -81,16 +83,33 @@ final class ResourceCommands {
             refusal = isUnchanged ? null : checkHoldings(resource, limits, pruned, block);
             put.addAllPrunedEnergy(pruned.periods());
         }
-        EscrowEvent.Builder event = EscrowEvent.newBuilder();
-        if (refusal == null) {
-            event.setResourcePut(put);
-        } else {
-            event.setResourcePutRefused(ResourcePutRefused.newBuilder()
-                    .setTerms(terms)
-                    .setCaller(caller)
-                    .setRefusal(refusal));
+        return logDecision(put, terms, refusal);
+    }
+
+    /** A deletion is a put of empty terms. The actor stays, so a resource of the same name inherits what it has consumed. */
+    Decision decideDeletion(
+            Caller caller, String resourceId, long expectedVersion, BlockContext block, WorkBudget work) {
+        if (caller.getRole() != ROLE_ADMIN) {
+            return new Decision(null, Refusals.createPermissionError(caller, "delete resource " + resourceId));
         }
-        return new Decision(event.build(), refusal);
+        ResourceActor resource = resources.find(resourceId);
+        if (resource == null) {
+            return new Decision(
+                    null, ApiErrors.create(ERROR_CODE_NOT_FOUND, "resource " + resourceId + " does not exist"));
+        }
+        if (resource.isDeleted()) {
+            return new Decision(null, null);
+        }
+        if (expectedVersion != resource.getVersion()) {
+            return new Decision(null, createVersionError(expectedVersion, resourceId, resource));
+        }
+        ApiError overload = checkCost(resourceId, resource, ResourceLimits.NONE, block, work);
+        return overload != null
+                ? new Decision(null, overload)
+                : logDecision(
+                        ResourcePut.newBuilder().setCaller(caller).setCeilingBaseVersion(expectedVersion),
+                        ResourceTerms.getDefaultInstance(),
+                        Admission.checkDeletion(resource, block.timeMillis()));
     }
 
     CheckResourceResponse estimatePut(Caller caller, String resourceId, ResourceTerms terms, Rules rules) {
@@ -99,7 +118,7 @@ final class ResourceCommands {
                 resource == null ? ResourceLimits.NONE : resource.getHoldings().getLimits();
         ResourceLimits limits = resolveLimits(current, terms, keepsCeiling(caller, rules));
         return CheckResourceResponse.newBuilder()
-                .setAddedBytes(Math.max(0, EscrowMemory.computeAddedBytes(resource, limits)))
+                .setAddedBytes(Math.max(0, resources.getMemory().computeAddedBytes(resource, limits)))
                 .setFreeBytes(resources.getMemory().getFreeResourceBytes())
                 .build();
     }
@@ -161,10 +180,26 @@ final class ResourceCommands {
                 : work.chargeCommand(resource, _ -> Admission.estimateTermsWork(resource.getHoldings(), limits));
     }
 
-    private static ApiError createVersionError(PutResourceRequest request, String resourceId, long version) {
+    private static Decision logDecision(
+            ResourcePut.Builder put, ResourceTerms requestedTerms, @Nullable ApiError refusal) {
+        EscrowEvent.Builder event = EscrowEvent.newBuilder();
+        if (refusal == null) {
+            event.setResourcePut(put);
+        } else {
+            event.setResourcePutRefused(ResourcePutRefused.newBuilder()
+                    .setTerms(requestedTerms)
+                    .setCaller(put.getCaller())
+                    .setRefusal(refusal));
+        }
+        return new Decision(event.build(), refusal);
+    }
+
+    private static ApiError createVersionError(
+            long expectedVersion, String resourceId, @Nullable ResourceActor resource) {
         return ApiErrors.create(
                 ERROR_CODE_INVALID_STATE,
-                "if_version=" + Long.toUnsignedString(request.getIfVersion()) + ", but resource " + resourceId
-                        + " has version " + version);
+                "if_version=" + Long.toUnsignedString(expectedVersion) + ", but resource " + resourceId
+                        + (resource != null && resource.isDeleted() ? " is deleted, and" : "") + " has version "
+                        + (resource == null ? 0 : resource.getVersion()));
     }
 }

@@ -52,6 +52,11 @@ record ResourceLimits(ResourceTerms terms, ResourceTerms ceiling) {
         return terms != ceiling;
     }
 
+    /** Returns whether the resource is deleted, or not created yet. Valid terms have a product. */
+    boolean isEmpty() {
+        return terms.getProduct().isEmpty();
+    }
+
     /** Returns the number of steps and budgets, of the terms and of a different ceiling. */
     int countEntries() {
         return terms.getScheduleCount()

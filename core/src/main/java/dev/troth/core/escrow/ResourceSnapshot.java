@@ -10,6 +10,7 @@ import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Resource;
+import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -315,9 +316,10 @@ final class ResourceSnapshot implements ResourceView {
         EscrowHolder.Builder holder =
                 EscrowHolder.newBuilder().setWindow(reservation.window).setCommitted(true);
         long unnamedKw = reservation.committedKw;
-        for (Reservation.NamedRound round : reservation.getNamedRounds()) {
-            holders.add(holder.setRoundId(round.roundId()).setKw(round.kw()).build());
-            unnamedKw -= round.kw();
+        for (RoundCommitment round : reservation.getNamedRounds()) {
+            holders.add(
+                    holder.setRoundId(round.getRoundId()).setKw(round.getKw()).build());
+            unnamedKw -= round.getKw();
         }
         if (unnamedKw > 0) {
             holders.add(holder.clearRoundId().setKw(unnamedKw).build());

@@ -38,10 +38,14 @@ public final class ResourceViews {
         ListResourcesResponse.Builder page = ListResourcesResponse.newBuilder();
         String cursor = Identifiers.getName(afterId);
         for (String resourceId : resourceIds.tailSet(afterId, false)) {
+            ResourceActor resource = Objects.requireNonNull(resources.find(resourceId));
+            if (resource.isDeleted()) {
+                continue;
+            }
             if (page.getResourcesCount() >= limit) {
                 return page.setNextCursor(cursor).build();
             }
-            page.addResources(summarize(Objects.requireNonNull(resources.find(resourceId))));
+            page.addResources(summarize(resource));
             cursor = Identifiers.getName(resourceId);
         }
         return page.build();
@@ -57,6 +61,7 @@ public final class ResourceViews {
         Resource.Builder view = Resource.newBuilder()
                 .setId(resource.getId())
                 .setTerms(limits.terms())
+                .setDeleted(resource.isDeleted())
                 .setVersion(resource.getVersion());
         return (limits.isLowered() ? view.setCeiling(limits.ceiling()) : view).build();
     }

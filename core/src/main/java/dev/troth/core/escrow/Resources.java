@@ -31,13 +31,13 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The resources of one organization, by id and by number. A resource is never removed. */
+/** The resources of one organization, by id and by number. A deleted resource stays, without terms. */
 public final class Resources {
     private final EscrowLimits limits;
     private final EnergyHistory history;
     private final EscrowMemory memory;
     private final PruningScheduler pruning = new PruningScheduler();
-    private final PledgeLinks links = new PledgeLinks();
+    private final SharedTables tables = new SharedTables();
     private final ActorTable<ResourceActor> table = new ActorTable<>(_ -> null);
     private final NavigableMap<String, ResourceActor> sorted = new TreeMap<>();
     private final List<ResourceActor> byNumber = new ArrayList<>();
@@ -56,20 +56,38 @@ public final class Resources {
     public Resources(StateReader store, EscrowLimits limits) {
         this.limits = limits;
         history = new EnergyHistory(store);
-        memory = new EscrowMemory(limits);
+        memory = new EscrowMemory(limits, tables);
         List<ResourceRow> rows = new ArrayList<>();
         Table.RESOURCE.scanRows(store, ResourceRow.parser(), rows::add);
         rows.sort(Comparator.comparingInt(ResourceRow::getNumber));
         for (ResourceRow row : rows) {
             add(row, Table.RESOURCE_HEAD.getRow(store, ResourceHeadRow.parser(), row.getId()));
         }
+        WindowInterner windows = new WindowInterner();
         Table.COMMITMENT.scanRows(
                 store,
                 CommitmentRow.parser(),
                 row -> Objects.requireNonNull(find(row.getResourceId()))
                         .getHoldings()
-                        .restoreCommitment(row));
+                        .restoreCommitment(row, windows.internWindow(row.getWindow())));
         byNumber.forEach(this::updateIndexes);
+    }
+
+    /** Charges the memory as {@code rules} do. */
+    public void applyRules(Rules rules) {
+        memory.setRates(ChargeRates.of(rules), byNumber);
+    }
+
+    /** Applies a logged {@code pledge_memory_gib}. A limit below what is charged only refuses new input. */
+    public void applyMemorySetting(int gib) {
+        if (gib > 0) {
+            memory.setLimitFactor(gib);
+        }
+    }
+
+    /** Returns 0 for the default. */
+    public int captureMemorySetting() {
+        return memory.getLimitFactor() == 1 ? 0 : memory.getLimitFactor();
     }
 
     /** Adds a resource without terms. */
@@ -233,7 +251,7 @@ public final class Resources {
     }
 
     private ResourceActor add(ResourceRow row, ResourceHeadRow head) {
-        ResourceActor resource = new ResourceActor(row, head, links);
+        ResourceActor resource = new ResourceActor(row, head, tables);
         table.add(resource);
         sorted.put(resource.getId(), resource);
         if (byNumber.size() == idsByNumber.length) {

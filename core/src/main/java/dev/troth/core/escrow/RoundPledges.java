@@ -40,8 +40,6 @@ final class RoundPledges extends PledgePages {
     private int unfinishedCount;
     private int liveCount;
 
-    private long byteCount;
-
     /** Null while there is none. Each is part of its resource's state. */
     private @Nullable List<Grant> grants;
 
@@ -72,7 +70,7 @@ final class RoundPledges extends PledgePages {
         for (OwnPledge pledge : listPledges()) {
             unfinishedCount += pledge.isFinished() ? 0 : 1;
             liveCount += pledge.isLive() ? 1 : 0;
-            countBytes(pledge);
+
             if (pledge.isPending()) {
                 answeredCount--;
             } else {
@@ -102,24 +100,6 @@ final class RoundPledges extends PledgePages {
                 pledge.page.set(pledge.slot, PledgeField.NUMBER, lastNumber);
             }
         }
-    }
-
-    /** Accounts for a live pledge that has finished. */
-    void finishPledge() {
-        unfinishedCount--;
-        liveCount--;
-    }
-
-    /** Call it once for each pledge, when its fields are set. */
-    void countBytes(OwnPledge pledge) {
-        byteCount += EscrowMemory.estimatePledgeBytes(
-                pledge.isSet(PledgeField.SHARED),
-                pledge.get(PledgeField.NAME_LENGTH) + pledge.get(PledgeField.OPTIONS_LENGTH));
-    }
-
-    /** Returns the estimated memory of the pledges. */
-    long getByteCount() {
-        return byteCount;
     }
 
     OwnPledge getPledge(int index) {

@@ -4,7 +4,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The live shared pledges of one round on one resource. They add up, whereas the claims of two rounds do not. */
-final class SharedClaim extends PledgeList {
+final class SharedClaim {
     private static final long UNKNOWN = Long.MIN_VALUE;
     /** How many pledges are visited in one unit of {@link WorkBudget}. */
     private static final int PLEDGES_PER_WORK = 16;
@@ -28,8 +28,11 @@ final class SharedClaim extends PledgeList {
 
     private long smallestKw = Long.MAX_VALUE;
 
+    private final PledgeLinks links;
+    private int firstNode = PledgeLinks.NONE;
+
     SharedClaim(RoundPledges round, WindowClaims siblings, PledgeLinks links) {
-        super(links);
+        this.links = links;
         this.round = round;
         this.siblings = siblings;
     }
@@ -50,7 +53,7 @@ final class SharedClaim extends PledgeList {
         lockedKw += addedLockedKw;
         pledgeCount += liveCount;
         if (liveCount != 0) {
-            setMembership(pledge, liveCount > 0);
+            firstNode = links.setMembership(firstNode, pledge, liveCount > 0);
         }
     }
 
@@ -95,7 +98,15 @@ final class SharedClaim extends PledgeList {
 
     /** Returns what each pledge holds, in the order in which they were recorded. */
     long[] listHeldKw() {
-        return pledgeCount == 1 ? new long[] {sharedKw} : listHeldKw(pledgeCount);
+        return pledgeCount == 1 ? new long[] {sharedKw} : links.listHeldKw(firstNode, pledgeCount);
+    }
+
+    boolean hasPledges() {
+        return firstNode != PledgeLinks.NONE;
+    }
+
+    Stream<OwnPledge> streamPledges() {
+        return links.streamPledges(firstNode);
     }
 
     /** Adds up, in order, the amounts that still fit in {@code limitKw}. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The claims on one resource, by round and by window. */
 final class SharedClaims {
+    /** Of every resource that has no claim. It never changes. */
+    static final SharedClaims NONE = new SharedClaims(new PledgeLinks());
+
     private final PledgeLinks links;
     private final Map<RoundPledges, SharedClaim> byRound = new HashMap<>();
     private final WindowMap<WindowClaims> byWindow = new WindowMap<>(WindowClaims::new);

@@ -1,7 +1,6 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.escrow.page.PledgeField;
-import dev.troth.proto.Commitment;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.OutcomeSummary;
@@ -25,16 +24,11 @@ final class StateEvents {
                 .setPrunedUntilMillis(resource.getHoldings().getPruning().getPrunedUntilMillis());
         for (Reservation reservation : resource.getHoldings().getReservations()) {
             if (reservation.committedKw > 0) {
-                Commitment.Builder commitment = state.addCommitmentsBuilder()
+                state.addCommitmentsBuilder()
                         .setWindow(reservation.window)
                         .setCommittedKw(reservation.committedKw)
-                        .setDeclinedKw(reservation.declinedKw);
-                reservation
-                        .getNamedRounds()
-                        .forEach(round -> commitment
-                                .addRoundsBuilder()
-                                .setRoundId(round.roundId())
-                                .setKw(round.kw()));
+                        .setDeclinedKw(reservation.declinedKw)
+                        .addAllRounds(reservation.getNamedRounds());
             }
         }
         return EscrowEvent.newBuilder().setResourceState(state).build();
@@ -46,7 +40,7 @@ final class StateEvents {
         PledgeStateLogged.Builder state = PledgeStateLogged.newBuilder()
                 .setRecorded(PledgeRecorded.newBuilder()
                         .setTerms(pledge.getTerms())
-                        .setSubject(resource.getSubject(pledge.getSubjectIndex()))
+                        .setSubject(resource.getSubject(pledge.getSubjectIndex()).name)
                         .setWindow(pledge.getWindow())
                         .setDeadlineMillis(pledge.getRound().getDeadlineMillis())
                         .setOtherProduct(pledge.isSet(PledgeField.OTHER_PRODUCT)))

@@ -29,16 +29,6 @@ final class SubjectUsage {
         }
     }
 
-    /** Returns what {@code subject} uses at all homes. */
-    long sumBytes(String subject) {
-        long bytes = 0;
-        for (HomeUsage usage : usageByHome.values()) {
-            long[] counter = usage.bytesBySubject.get(subject);
-            bytes += counter == null ? 0 : counter[0];
-        }
-        return bytes;
-    }
-
     /** Returns whether {@code subject} uses at least the average of the subjects that have pledges at {@code homeId}. */
     boolean isHeavy(String homeId, String subject) {
         HomeUsage usage = usageByHome.get(homeId);

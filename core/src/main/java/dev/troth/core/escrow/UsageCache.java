@@ -11,10 +11,10 @@ import java.util.Arrays;
  * <p>The cached windows are disjoint. An addition to one of them therefore raises its peaks by the amount added, and
  * leaves the peaks of the others as they are. Results do not depend on what is cached.
  */
-final class UsageCache {
-    private static final int MIN_ENTRY_COUNT = 16;
+final class UsageCache implements PowerUsage {
+
     /** Enough for the quarter hours of a day. A miss reads every entry, unless all windows are aligned. */
-    private static final int MAX_ENTRY_COUNT = 128;
+    private static final int ENTRY_COUNT = 128;
 
     private static final long UNKNOWN = Long.MIN_VALUE;
 
@@ -31,14 +31,11 @@ final class UsageCache {
     private static final int LOCKED_PEAK_KW = 7;
     private static final int FIELD_COUNT = 8;
 
-    private static final long[] NO_ENTRIES = {};
-
     private final UsageTree tree;
-    /** Allocated by the first addition. It would be a third of the memory of a resource that has no pledge. */
-    private long[] entries = NO_ENTRIES;
+    private final long[] entries = new long[ENTRY_COUNT * FIELD_COUNT];
 
     /** Every window so far has this length, and starts a multiple of it after {@link #originMillis}; or else this is 0. */
-    private long alignedLengthMillis;
+    private long alignedLengthMillis = UNKNOWN;
 
     private long originMillis;
 
@@ -47,23 +44,18 @@ final class UsageCache {
         this.tree = tree;
     }
 
-    void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
-        if (entries.length == 0) {
-            entries = new long[MIN_ENTRY_COUNT * FIELD_COUNT];
-            alignedLengthMillis = Windows.getLengthMillis(window);
-            originMillis = window.getStartMillis();
-        }
+    @Override
+    public void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+
         int entry = loadEntry(window);
         entries[entry + ADDED_RESERVED_KW] += reservedKw;
         entries[entry + ADDED_PRECOMMITTED_KW] += precommittedKw;
         entries[entry + ADDED_LOCKED_KW] += lockedKw;
     }
 
-    /** Returns the maximum in {@code window}, which must not be empty. */
-    long getPeakKw(Window window, UsageLevel level) {
-        if (entries.length == 0) {
-            return tree.getPeakKw(window.getStartMillis(), window.getEndMillis(), level);
-        }
+    @Override
+    public long getPeakKw(Window window, UsageLevel level) {
+
         int entry = loadEntry(window);
         int peakIndex = entry
                 + switch (level) {
@@ -83,31 +75,9 @@ final class UsageCache {
                 };
     }
 
-    /** Keeps the size in proportion to the resource's {@code windowCount}, for which its memory is charged. */
-    void resizeEntries(int windowCount) {
-        int entryCount = entries.length / FIELD_COUNT;
-        if (windowCount == 0 || (entryCount == MAX_ENTRY_COUNT && windowCount < MIN_ENTRY_COUNT)) {
-            releaseEntries();
-        } else if (entryCount == MIN_ENTRY_COUNT
-                && windowCount > MIN_ENTRY_COUNT + MIN_ENTRY_COUNT / 4
-                && alignedLengthMillis != 0) {
-            releaseEntries();
-            entries = new long[MAX_ENTRY_COUNT * FIELD_COUNT];
-        }
-    }
+    @Override
+    public void prefetchWindow(Window window, Prefetcher prefetcher) {
 
-    /** Writes every entry back to the tree, and frees their memory. */
-    void releaseEntries() {
-        for (int entry = 0; entry < entries.length; entry += FIELD_COUNT) {
-            evictEntry(entry);
-        }
-        entries = NO_ENTRIES;
-    }
-
-    void prefetchWindow(Window window, Prefetcher prefetcher) {
-        if (entries.length == 0) {
-            return;
-        }
         int entry = getEntryIndex(window);
         prefetcher.touch(entries[entry] + entries[entry + FIELD_COUNT - 1]);
     }
@@ -123,10 +93,14 @@ final class UsageCache {
     }
 
     private int getEntryIndex(Window window) {
-        return Windows.getCacheSlot(window, entries.length / FIELD_COUNT) * FIELD_COUNT;
+        return Windows.getCacheSlot(window, ENTRY_COUNT) * FIELD_COUNT;
     }
 
     private int addEntry(Window window) {
+        if (alignedLengthMillis == UNKNOWN) {
+            alignedLengthMillis = Windows.getLengthMillis(window);
+            originMillis = window.getStartMillis();
+        }
         if (Windows.getLengthMillis(window) != alignedLengthMillis
                 || (window.getStartMillis() - originMillis) % alignedLengthMillis != 0) {
             alignedLengthMillis = 0;

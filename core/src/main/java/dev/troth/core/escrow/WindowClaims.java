@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * changed claim is sorted on the next such read, and a resource with only shared pledges rarely sorts. The order is
  * total, so no result depends on when that happens.
  */
-final class WindowClaims implements WindowMap.Value {
+final class WindowClaims extends WindowMap.Node<WindowClaims> {
     /**
      * Largest first. Equal amounts are common, so ties go to the hash of the round's id before they go to the id. The
      * language specification fixes {@link String#hashCode}, so the order is the same on every replica.
@@ -39,7 +39,6 @@ final class WindowClaims implements WindowMap.Value {
     /** A part of {@link #lockedKw}. */
     long precommittedKw;
 
-    private final Window window;
     // Each claim is in exactly one of these.
     private final NavigableMap<Rank, SharedClaim> sorted = new TreeMap<>();
     private final List<SharedClaim> unsorted = new ArrayList<>();
@@ -47,12 +46,7 @@ final class WindowClaims implements WindowMap.Value {
     private final NavigableMap<Rank, SharedClaim> divisible = new TreeMap<>();
 
     WindowClaims(Window window) {
-        this.window = window;
-    }
-
-    @Override
-    public Window getWindow() {
-        return window;
+        super(window);
     }
 
     boolean isEmpty() {

@@ -18,59 +18,44 @@ import org.jspecify.annotations.Nullable;
  * subtree's earliest start, so a search visits only the windows that overlap, and the paths to them. A window that was
  * used recently is found in constant time.
  */
-final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
-    /** A value knows its key, so the cache needs no array of keys. */
-    interface Value {
-        Window getWindow();
-    }
-
+final class WindowMap<T extends WindowMap.Node<T>> implements Iterable<T> {
     private static final int MIN_SLOT_COUNT = 16;
     private static final int MAX_SLOT_COUNT = 1_024;
+    /** The cache of every empty map. Its element stays null. */
+    private static final @Nullable Node<?>[] NO_SLOTS = new Node<?>[1];
 
-    private static final class Node<T> {
-        final long startMillis;
-        final long endMillis;
-        final T value;
+    /** A value is its own node, which saves an object for each window. */
+    abstract static class Node<T extends Node<T>> {
+        final Window window;
+
+        // Maintained by WindowMap.
         long earliestStartMillis;
 
         @Nullable
-        Node<T> left;
+        T left;
 
         @Nullable
-        Node<T> right;
+        T right;
 
-        Node(Window window, T value) {
-            startMillis = window.getStartMillis();
-            endMillis = window.getEndMillis();
-            earliestStartMillis = startMillis;
-            this.value = value;
+        Node(Window window) {
+            this.window = window;
+            earliestStartMillis = window.getStartMillis();
         }
 
-        long getPriority() {
-            return UsageTree.mixBits(UsageTree.mixBits(startMillis) + endMillis);
+        final Window getWindow() {
+            return window;
         }
 
-        int compareTo(long otherStartMillis, long otherEndMillis) {
-            return endMillis != otherEndMillis
-                    ? Long.compare(endMillis, otherEndMillis)
-                    : Long.compare(startMillis, otherStartMillis);
-        }
-
-        Node<T> summarize() {
-            earliestStartMillis = Math.min(
-                    startMillis,
-                    Math.min(
-                            left == null ? Long.MAX_VALUE : left.earliestStartMillis,
-                            right == null ? Long.MAX_VALUE : right.earliestStartMillis));
-            return this;
+        final long getPriority() {
+            return UsageTree.mixBits(UsageTree.mixBits(window.getStartMillis()) + window.getEndMillis());
         }
     }
 
     private final Function<Window, T> factory;
     /** A direct-mapped cache of the tree. It grows with the map, so that a day of consecutive windows fits. */
-    private @Nullable Value[] recent = new Value[MIN_SLOT_COUNT];
+    private @Nullable Node<?>[] recent = NO_SLOTS;
 
-    private @Nullable Node<T> root;
+    private @Nullable T root;
     private int size;
 
     WindowMap(Function<Window, T> factory) {
@@ -83,20 +68,23 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
 
     @SuppressWarnings("unchecked") // Only values of type T are cached.
     T getOrCreate(Window window) {
+        if (size == 0) {
+            recent = new Node<?>[MIN_SLOT_COUNT];
+        }
         int slot = Windows.getCacheSlot(window, recent.length);
-        Value cached = recent[slot];
+        Node<?> cached = recent[slot];
         if (cached != null && Windows.isSame(cached.getWindow(), window)) {
             return (T) cached;
         }
         T value = find(window);
         if (value == null) {
             value = factory.apply(window);
-            root = insertNode(root, new Node<>(window, value));
+            root = insertNode(root, value);
             size++;
         }
         recent[slot] = value;
         if (2 * size > recent.length && recent.length < MAX_SLOT_COUNT) {
-            recent = new Value[2 * recent.length];
+            recent = new Node<?>[2 * recent.length];
             forEach(each -> recent[Windows.getCacheSlot(each.getWindow(), recent.length)] = each);
         }
         return value;
@@ -104,11 +92,11 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
 
     @Nullable
     T find(Window window) {
-        Node<T> node = root;
+        T node = root;
         while (node != null) {
-            int order = node.compareTo(window.getStartMillis(), window.getEndMillis());
+            int order = Windows.BY_END.compare(node.window, window);
             if (order == 0) {
-                return node.value;
+                return node;
             }
             node = order > 0 ? node.left : node.right;
         }
@@ -118,8 +106,8 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
     void remove(Window window) {
         root = removeNode(root, window);
         recent[Windows.getCacheSlot(window, recent.length)] = null;
-        if (size == 0 && recent.length > MIN_SLOT_COUNT) {
-            recent = new Value[MIN_SLOT_COUNT];
+        if (size == 0) {
+            recent = NO_SLOTS;
         }
     }
 
@@ -143,39 +131,48 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
     }
 
     void prefetch(Window window, Prefetcher prefetcher) {
-        Value value = recent[Windows.getCacheSlot(window, recent.length)];
+        Node<?> value = recent[Windows.getCacheSlot(window, recent.length)];
         prefetcher.touchReference(value == null ? null : value.getWindow());
     }
 
-    private Node<T> insertNode(@Nullable Node<T> node, Node<T> added) {
+    private T summarizeNode(T node) {
+        node.earliestStartMillis = Math.min(
+                node.window.getStartMillis(),
+                Math.min(
+                        node.left == null ? Long.MAX_VALUE : node.left.earliestStartMillis,
+                        node.right == null ? Long.MAX_VALUE : node.right.earliestStartMillis));
+        return node;
+    }
+
+    private T insertNode(@Nullable T node, T added) {
         if (node == null) {
             return added;
         }
-        if (node.compareTo(added.startMillis, added.endMillis) > 0) {
-            Node<T> child = insertNode(node.left, added);
+        if (Windows.BY_END.compare(node.window, added.window) > 0) {
+            T child = insertNode(node.left, added);
             node.left = child;
             if (child.getPriority() > node.getPriority()) {
                 node.left = child.right;
-                child.right = node.summarize();
-                return child.summarize();
+                child.right = summarizeNode(node);
+                return summarizeNode(child);
             }
         } else {
-            Node<T> child = insertNode(node.right, added);
+            T child = insertNode(node.right, added);
             node.right = child;
             if (child.getPriority() > node.getPriority()) {
                 node.right = child.left;
-                child.left = node.summarize();
-                return child.summarize();
+                child.left = summarizeNode(node);
+                return summarizeNode(child);
             }
         }
-        return node.summarize();
+        return summarizeNode(node);
     }
 
-    private @Nullable Node<T> removeNode(@Nullable Node<T> node, Window window) {
+    private @Nullable T removeNode(@Nullable T node, Window window) {
         if (node == null) {
             return null;
         }
-        int order = node.compareTo(window.getStartMillis(), window.getEndMillis());
+        int order = Windows.BY_END.compare(node.window, window);
         if (order == 0) {
             size--;
             return mergeTrees(node.left, node.right);
@@ -185,28 +182,28 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
         } else {
             node.right = removeNode(node.right, window);
         }
-        return node.summarize();
+        return summarizeNode(node);
     }
 
-    private @Nullable Node<T> mergeTrees(@Nullable Node<T> earlier, @Nullable Node<T> later) {
+    private @Nullable T mergeTrees(@Nullable T earlier, @Nullable T later) {
         if (earlier == null || later == null) {
             return earlier == null ? later : earlier;
         }
         if (earlier.getPriority() > later.getPriority()) {
             earlier.right = mergeTrees(earlier.right, later);
-            return earlier.summarize();
+            return summarizeNode(earlier);
         }
         later.left = mergeTrees(earlier, later.left);
-        return later.summarize();
+        return summarizeNode(later);
     }
 
     /** Visits the windows that end after one time and start before another. The map must not change meanwhile. */
-    private static final class Cursor<T> extends Spliterators.AbstractSpliterator<T> {
+    private static final class Cursor<T extends Node<T>> extends Spliterators.AbstractSpliterator<T> {
         private final long afterMillis;
         private final long beforeMillis;
-        private final Deque<Node<T>> path = new ArrayDeque<>();
+        private final Deque<T> path = new ArrayDeque<>();
 
-        Cursor(@Nullable Node<T> root, long afterMillis, long beforeMillis) {
+        Cursor(@Nullable T root, long afterMillis, long beforeMillis) {
             super(Long.MAX_VALUE, Spliterator.ORDERED);
             this.afterMillis = afterMillis;
             this.beforeMillis = beforeMillis;
@@ -215,20 +212,20 @@ final class WindowMap<T extends WindowMap.Value> implements Iterable<T> {
 
         @Override
         public boolean tryAdvance(Consumer<? super T> action) {
-            for (Node<T> node = path.poll(); node != null; node = path.poll()) {
+            for (T node = path.poll(); node != null; node = path.poll()) {
                 pushLeftPath(node.right);
-                if (node.startMillis < beforeMillis) {
-                    action.accept(node.value);
+                if (node.window.getStartMillis() < beforeMillis) {
+                    action.accept(node);
                     return true;
                 }
             }
             return false;
         }
 
-        private void pushLeftPath(@Nullable Node<T> subtree) {
-            Node<T> node = subtree;
+        private void pushLeftPath(@Nullable T subtree) {
+            T node = subtree;
             while (node != null && node.earliestStartMillis < beforeMillis) {
-                if (node.endMillis <= afterMillis) {
+                if (node.window.getEndMillis() <= afterMillis) {
                     node = node.right;
                 } else {
                     path.push(node);

@@ -42,6 +42,8 @@ final class Actors {
         probes = new PeerProbes(organizationId, log, streams, machineRow.getProbesList());
         List<Participation> liveRounds = new ArrayList<>();
         resources = new Resources(store, limits);
+        resources.applyMemorySetting(machineRow.getPledgeMemoryGib());
+        resources.applyRules(Rules.decode(machineRow.getRulesVersion()));
         participations = new ParticipationHost(
                 store,
                 log,

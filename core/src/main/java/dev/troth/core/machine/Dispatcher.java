@@ -241,6 +241,13 @@ final class Dispatcher {
                         Identifiers.join(
                                 actors.organizationId, command.getPutResource().getName()),
                         command.getPutResource());
+            case DELETE_RESOURCE ->
+                actors.escrow.deleteResource(
+                        caller,
+                        Identifiers.join(
+                                actors.organizationId,
+                                command.getDeleteResource().getName()),
+                        command.getDeleteResource().getIfVersion());
             case OPEN_ROUND ->
                 describeRound(
                         actors.rounds.openRound(

@@ -45,9 +45,7 @@ final class FlowController {
     FlowController(Actors actors, Block block) {
         this.actors = actors;
         maxChargedBytes = isEnabled() && block.hasMaxChargedBytes() ? block.getMaxChargedBytes() : Long.MAX_VALUE;
-        if (actors.log.getRules().has(Feature.PLEDGE_MEMORY_SETTING)) {
-            actors.escrow.scalePledgeLimit(block.getPledgeMemoryGib());
-        }
+
         remainingHeapBytes = updateRemainingHeapBytes();
     }
 

@@ -221,6 +221,10 @@ public final class StateMachine {
             actors.organization.recordGenesis(block.getGenesis());
             previousRules = actors.streams.getInitialRules();
         }
+        actors.resources.applyRules(rules);
+        if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
+            actors.resources.applyMemorySetting(block.getPledgeMemoryGib());
+        }
         if (rules != previousRules) {
             actors.organization.recordActivation();
         }
@@ -239,6 +243,7 @@ public final class StateMachine {
                 .writeTo(MachineRow.newBuilder())
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
+                .setPledgeMemoryGib(actors.resources.captureMemorySetting())
                 .setRulesVersion(rules.encode())
                 .setInitialRulesVersion(actors.streams.getInitialRules().encode())
                 .setDecidedRoundCount(actors.participations.getDecidedCount())

@@ -128,6 +128,8 @@ public enum Feature {
     SUBJECT_SHARES(4),
     /** A block's {@code pledge_memory_gib} sets that memory. */
     PLEDGE_MEMORY_SETTING(4),
+    /** Resources and their windows are charged for their compact layout. */
+    COMPACT_CHARGES(4),
 
     /** A block can have {@code behind_stall}. */
     STALL_BLOCKS(3),

@@ -76,6 +76,13 @@ public final class Validation {
                 checkName("name", command.getPutResource().getName());
                 TermsChecks.checkResource(command.getPutResource().getTerms());
             }
+            case DELETE_RESOURCE -> {
+                checkNoUnknownField("request", command.getDeleteResource());
+                checkName("name", command.getDeleteResource().getName());
+                if (command.getDeleteResource().getIfVersion() == 0) {
+                    throw new InvalidFieldException("if_version", "is required, and must be the resource's version");
+                }
+            }
             case OPEN_ROUND -> {
                 checkNoUnknownField("request", command.getOpenRound());
                 checkName("name", command.getOpenRound().getName());

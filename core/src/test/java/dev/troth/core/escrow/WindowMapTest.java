@@ -9,10 +9,9 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class WindowMapTest {
-    private record Entry(Window window) implements WindowMap.Value {
-        @Override
-        public Window getWindow() {
-            return window;
+    private static final class Entry extends WindowMap.Node<Entry> {
+        Entry(Window window) {
+            super(window);
         }
     }
 
@@ -34,18 +33,18 @@ class WindowMapTest {
             }
             Window span = drawWindow();
             assertThat(map.size()).isEqualTo(expected.size());
-            assertThat(map.streamOverlapping(span).map(Entry::window).toList())
+            assertThat(map.streamOverlapping(span).map(Entry::getWindow).toList())
                     .isEqualTo(expected.stream()
                             .filter(window -> Windows.overlap(window, span))
                             .toList());
             assertThat(map.streamEndingAfter(span.getEndMillis())
-                            .map(Entry::window)
+                            .map(Entry::getWindow)
                             .toList())
                     .isEqualTo(expected.stream()
                             .filter(window -> window.getEndMillis() > span.getEndMillis())
                             .toList());
         }
-        assertThat(map).extracting(Entry::window).containsExactlyElementsOf(expected);
+        assertThat(map).extracting(Entry::getWindow).containsExactlyElementsOf(expected);
     }
 
     private Window drawWindow() {

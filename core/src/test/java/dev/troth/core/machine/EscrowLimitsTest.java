@@ -53,7 +53,7 @@ class EscrowLimitsTest extends ResourceScenario {
 
     @Test
     void refusesTermsBeyondTheOrganizationsLimitUntilOthersShrink() {
-        putAccepted(ADMIN, createSchedule(1_000, 48));
+        putAccepted(ADMIN, createSchedule(1_000, 53));
 
         ApiError refusal = getRefusal(putResource("east:other", createTerms()));
 
@@ -61,17 +61,17 @@ class EscrowLimitsTest extends ResourceScenario {
         assertThat(refusal.getMessage()).contains("terms of resource east:other need", "of at most 20000");
         assertThat(federation.getOrganization("east").<Boolean>query(queries -> queries.hasResource("east:other")))
                 .isFalse();
-        assertThat(tryPut(AGENT, createSchedule(999, 48)).getCode())
+        assertThat(tryPut(AGENT, createSchedule(999, 53)).getCode())
                 .as("the agent's terms are kept beside the ceiling")
                 .isEqualTo(ERROR_CODE_TOO_LARGE);
-        putAccepted(ADMIN, createSchedule(999, 48));
+        putAccepted(ADMIN, createSchedule(999, 53));
         putAccepted(ADMIN, createSchedule(999, 1));
         putResources(40, "east:other");
     }
 
     @Test
     void chargesEachSubjectThatHasPledged() {
-        putAccepted(ADMIN, createSchedule(1_000, 47));
+        putAccepted(ADMIN, createSchedule(1_000, 52));
         String roundId = openRound(createWindow(1, 2), HOUR);
 
         List<ErrorCode> codes = IntStream.range(0, 6)
@@ -109,11 +109,13 @@ class EscrowLimitsTest extends ResourceScenario {
 
     @Test
     void leavesTheLastMemoryToSubjectsWithoutManyCommitments() {
-        putResources(10, "east:d0", "east:d1", "east:d2", "east:d3");
+        federation.getOrganization("east").maxChargedBytes = 80_000;
+        int deviceCount = 12;
+        IntStream.range(0, deviceCount).forEach(device -> putResources(10, "east:d" + device));
         ApiError refusal = ApiError.getDefaultInstance();
         for (int hour = 1; hour <= MAX_WINDOW_COUNT; hour++) {
             String roundId = openRound(createWindow(hour, hour + 1), 2_000L * hour);
-            for (int device = 0; device < 4; device++) {
+            for (int device = 0; device < deviceCount; device++) {
                 refusal = getRefusal(submitPledge(roundId, hour + "-" + device, createFirm("east:d" + device, 1)));
             }
             federation.runUntil(Requests.START + 2_000L * hour + 1_000);
@@ -128,13 +130,19 @@ class EscrowLimitsTest extends ResourceScenario {
     }
 
     @Test
-    void followsTheLimitThatEachBlockLogs() {
+    void followsTheLastLoggedLimit() {
         String roundId = openRound(createWindow(1, 2), HOUR);
         int defaultCount = fillRound(roundId, "first", createFirm(BATTERY, 1));
 
         federation.getOrganization("east").pledgeMemoryGib = 2;
         submitAccepted(roundId, "raised", createFirm(BATTERY, 1));
         federation.getOrganization("east").pledgeMemoryGib = 0;
+        federation.storeCheckpoints();
+        submitAccepted(roundId, "kept", createFirm(BATTERY, 1));
+        assertThat(getRefusal(putResource("east:other", createSchedule(1_000, 100)))
+                        .getMessage())
+                .isEmpty();
+        federation.getOrganization("east").pledgeMemoryGib = 1;
 
         assertThat(defaultCount).isBetween(200, 260);
         assertThat(getRefusal(submitPledge(roundId, "lowered", createFirm(BATTERY, 1)))

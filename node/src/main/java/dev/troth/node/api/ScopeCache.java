@@ -18,7 +18,7 @@ final class ScopeCache {
     private static final int MAX_ENTRY_COUNT = 100_000;
 
     private final Map<String, ResourceScope> scopesBySubject = new HashMap<>();
-    /** A resource is never deleted. */
+    /** A deleted resource keeps its feed. */
     private final Set<String> existingResourceIds = new HashSet<>();
 
     private long height;

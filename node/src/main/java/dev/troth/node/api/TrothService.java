@@ -29,6 +29,7 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
+import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
@@ -224,6 +225,15 @@ public final class TrothService {
 
     public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
         return commands.putResource(caller, request);
+    }
+
+    public CompletableFuture<Resource> deleteResource(Caller caller, DeleteResourceRequest request) {
+        if (predatesContingencies()) {
+            return refuseUntilActivation("deleting a resource");
+        }
+        return commands.execute(
+                        caller, Permission.ADMINISTER, Command.newBuilder().setDeleteResource(request))
+                .thenApply(result -> ((CommandResult.OfResource) result).resource());
     }
 
     public CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {

@@ -105,6 +105,11 @@ public final class ClusterReplica {
         }
     }
 
+    /** It takes effect at the next start. */
+    public void setPledgeMemoryGib(int gib) {
+        overrideConfig(NodeConfig.newBuilder().setPledgeMemoryGib(gib).build());
+    }
+
     /** Replaces the fields of {@code node.json} that are set in {@code overrides}. */
     void overrideConfig(NodeConfig overrides) {
         if (!overrides.equals(NodeConfig.getDefaultInstance())) {

@@ -11,6 +11,7 @@ import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replica.admin.MemorySettingPoller;
 import dev.troth.node.replica.admin.RulesActivator;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
@@ -63,6 +64,7 @@ final class BlockProposer {
     private final PeerStreams peers;
     private final CheckpointWriter checkpoints;
     private final RulesActivator activator;
+    private final MemorySettingPoller memorySetting;
     private final StageTimer timer;
     private final DownlinkMonitor downlink;
     private final HeapBudget heap;
@@ -140,6 +142,7 @@ final class BlockProposer {
             PeerStreams peers,
             CheckpointWriter checkpoints,
             RulesActivator activator,
+            MemorySettingPoller memorySetting,
             StageTimer timer,
             BlockExecutor loadedState,
             long initialArchiveHeight) {
@@ -152,6 +155,7 @@ final class BlockProposer {
         this.peers = peers;
         this.checkpoints = checkpoints;
         this.activator = activator;
+        this.memorySetting = memorySetting;
         this.timer = timer;
         this.heap = new HeapBudget(environment.getMaxHeapBytes());
         this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
@@ -410,7 +414,7 @@ final class BlockProposer {
             block.setMaxChargedBytes(heap.getMaxChargedBytes());
         }
         if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
-            block.setPledgeMemoryGib(config.pledgeMemoryGib());
+            block.setPledgeMemoryGib(memorySetting.selectGib());
         }
         long deadlineDistanceMillis = Math.abs(sealed.commonDeadlineMillis() - environment.getWallMillis());
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())
@@ -464,7 +468,12 @@ final class BlockProposer {
     }
 
     private Rules selectNextRules(Leadership current) {
-        return current.proposedHeight == 0 ? config.getInitialRules() : activator.selectRules(getLastRules(current));
+        if (current.proposedHeight == 0) {
+            return config.getInitialRules();
+        }
+        Rules lastRules = getLastRules(current);
+        memorySetting.pollMembers(lastRules);
+        return activator.selectRules(lastRules);
     }
 
     /** Leaves out the certificates, which are most of the bytes in a wide federation even when its load is low. */

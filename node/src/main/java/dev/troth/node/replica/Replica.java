@@ -29,6 +29,7 @@ import dev.troth.node.replica.admin.FormerMemberFilter;
 import dev.troth.node.replica.admin.KeyHistoryExchange;
 import dev.troth.node.replica.admin.KeySetGuard;
 import dev.troth.node.replica.admin.MembershipProver;
+import dev.troth.node.replica.admin.MemorySettingPoller;
 import dev.troth.node.replica.admin.RulesActivator;
 import dev.troth.node.replica.admin.TokenLookup;
 import dev.troth.node.replica.archive.ArchiveRepair;
@@ -119,6 +120,7 @@ public final class Replica implements ReplicaService {
     private final Certifier certifier;
     private final CertificateFetcher certificates;
     private final RulesActivator activator;
+    private final MemorySettingPoller memorySetting;
     private final StageTimer timer;
     private final BlockProposer proposer;
     private final ExecutionPipeline pipeline;
@@ -186,6 +188,8 @@ public final class Replica implements ReplicaService {
         certificates = new CertificateFetcher(certifier, transfers, history);
         activator = new RulesActivator(
                 replicaId, config.maxRules(), links, environment::getMonotonicNanos, this::listMemberIds);
+        memorySetting = new MemorySettingPoller(
+                replicaId, config.pledgeMemoryGib(), links, environment::getMonotonicNanos, this::listMemberIds);
         timer = new StageTimer(environment::getMonotonicNanos);
         proposer = new BlockProposer(
                 environment,
@@ -196,6 +200,7 @@ public final class Replica implements ReplicaService {
                 peers,
                 checkpoints,
                 activator,
+                memorySetting,
                 timer,
                 executor,
                 archive.getHeight());
@@ -300,7 +305,13 @@ public final class Replica implements ReplicaService {
                 keySetGuard.onTraffic(senderId, traffic);
             }
         });
-        registerHandler(GroupChannel.RULES, RulesTraffic.parser(), stages.propose(), activator::onTraffic);
+        registerHandler(GroupChannel.RULES, RulesTraffic.parser(), stages.propose(), (senderId, traffic) -> {
+            if (traffic.getPledgeMemoryGib() == 0) {
+                activator.onTraffic(senderId, traffic);
+            } else {
+                memorySetting.onTraffic(senderId, traffic);
+            }
+        });
         registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
         registerHandler(
                 GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * @param signingKeys called again whenever the current key set names a key that the replica has not loaded
  * @param adminToken recorded by the organization's first block, and ignored afterwards
  * @param maxRules the newest version that this replica lets its organization activate
- * @param pledgeMemoryGib what this replica logs in its blocks as {@code pledge_memory_gib}
+ * @param pledgeMemoryGib the highest {@code pledge_memory_gib} that this replica lets its organization log
  */
 public record ReplicaConfig(
         Federation federation,
@@ -65,7 +65,8 @@ public record ReplicaConfig(
 
     /** Throws {@link IllegalArgumentException} if {@code gib} exceeds the default, and {@code heapBytes} cannot hold it. */
     public ReplicaConfig withPledgeMemory(int gib, long heapBytes) {
-        long maxGib = Math.max(1, new HeapBudget(heapBytes).getMaxChargedBytes() >> 30);
+        // Resources take half as much in addition.
+        long maxGib = Math.max(1, new HeapBudget(heapBytes).getMaxChargedBytes() / (3L << 29));
         if (Integer.toUnsignedLong(gib) > maxGib) {
             throw new IllegalArgumentException("pledge_memory_gib=" + Integer.toUnsignedString(gib) + " exceeds the "
                     + maxGib + " GiB that this replica's heap of " + (heapBytes >> 20) + " MiB allows");

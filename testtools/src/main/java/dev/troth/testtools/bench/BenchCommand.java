@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             GridlockCommand.class,
             FailoverCommand.class,
             PathsCommand.class,
+            FleetCommand.class,
             RecoveryCommand.class,
             GrowthCommand.class
         })

@@ -11,6 +11,7 @@ import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.DeclineResourceRequest;
+import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
@@ -51,6 +52,12 @@ final class Endpoints {
                     RESOURCE + "/check",
                     PutResourceRequest.getDefaultInstance(),
                     TrothService::checkResource),
+            create(
+                    "DeleteResource",
+                    DELETE,
+                    RESOURCE,
+                    DeleteResourceRequest.getDefaultInstance(),
+                    TrothService::deleteResource),
             create("GetResource", GET, RESOURCE, GetResourceRequest.getDefaultInstance(), TrothService::getResource),
             create(
                     "ListResources",

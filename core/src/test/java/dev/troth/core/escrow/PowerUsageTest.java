@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-class UsageCacheTest {
+class PowerUsageTest {
     /** Most windows are consecutive ones of one length, which hit the cache; the rest overlap them and evict. */
     @Test
     void agreesWithAnUncachedTree() {
-        compareWithTree(UsageCacheTest::chooseWindow);
+        compareWithTree(PowerUsageTest::chooseWindow);
     }
 
     @Test
@@ -27,6 +27,7 @@ class UsageCacheTest {
         SplittableRandom random = new SplittableRandom(1);
         UsageTree expected = new UsageTree();
         UsageCache cache = new UsageCache(new UsageTree());
+        UsageSteps steps = new UsageSteps();
         for (int step = 0; step < 50_000; step++) {
             Window added = windowSource.apply(random);
             long reservedKw = random.nextInt(-1, 2);
@@ -34,15 +35,15 @@ class UsageCacheTest {
             long lockedKw = random.nextInt(-1, 2);
             expected.add(added, reservedKw, precommittedKw, lockedKw);
             cache.add(added, reservedKw, precommittedKw, lockedKw);
+            steps.add(added, reservedKw, precommittedKw, lockedKw);
             if (random.nextInt(100) == 0) {
-                cache.releaseEntries();
-            } else if (step % 50 == 0) {
-                cache.resizeEntries(step % 130);
+                cache = new UsageCache(steps.toTree());
             }
 
             Window queried = windowSource.apply(random);
             UsageLevel level = List.of(UsageLevel.values()).get(random.nextInt(UsageLevel.values().length));
             assertThat(cache.getPeakKw(queried, level))
+                    .isEqualTo(steps.getPeakKw(queried, level))
                     .isEqualTo(expected.getPeakKw(queried.getStartMillis(), queried.getEndMillis(), level));
         }
     }
