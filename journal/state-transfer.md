@@ -18,7 +18,7 @@ Only the chosen ones were built.
 | | **The store reads through to a snapshot that the others retain** | No rule knows of it, and a complete replica pays nothing |
 | How to trust such a read | A Merkle tree of the history | Random names rewrite a path each ([state-digest.md](state-digest.md)) |
 | | Ask one source | Its wrong row would get the receiver's signature, and two of three certify |
-| | **Ask all, compare, and verify the whole copy's sum afterwards** | With one source left, the answer rests on its checksums |
+| | **Require two equal answers, and verify the whole copy's sum afterwards** | With one source left, a read waits for that sum |
 | How to install | Restart inside the process | A restart is a recovery, and needs every member |
 | | **Replace the state of a process that has answered nothing** | Raft never notices, and no forwarded command can be skipped. Five listeners reload |
 | What to send | RocksDB's files | They mix live state and history, and the simulation has no RocksDB |
@@ -72,13 +72,26 @@ surviving source, stopped the group. A rolling restart also discarded the copy.
 | **An undo log of the history rows that change after the checkpoint** | Packs need only their count. Without a reader, a source only keeps the changed keys of its last checkpoints. With one, a checkpoint costs a further synced write |
 
 Silence now counts only while another replica could replace the sources, and in renewal intervals, which a pause of the receiver does not advance.
-A lease also lasts for 30 checkpoints, so it cannot end while the group needs the receiver's signature. It must end at some time, since the receiver may be dead.
-The simulation again fails on the exit, unless a test expects it.
+A lease of a minute and 30 checkpoints still ended during a long pause, and a member could die after that. Now only the RocksDB snapshot has a lease. The undo log stays
+until its reader reports a complete copy, starts a later transfer or leaves the group. It grows by a key for each new row. The simulation fails on every such exit.
 
-## Rows that rest on checksums
+## Rows that no header covers
 
-Verifying one history row needs a Merkle tree, which [state-digest.md](state-digest.md) rejects. Refusing a single source would stop a group of three at one fault, which the transfer
-is meant to tolerate. The feeds cannot join the digest, because an upgraded replica lacks rows that a rebuilt one has. Deriving them needs every block's execution. Comparing the feeds of two sources was not tried.
+At first a single source's history row was used, so that a group of three would tolerate a fault during the copy, and the feeds, the grants and the stream index rested on checksums.
+A wrong row could thus get a second signature, or be served for ever.
+
+| Option | Verdict |
+| --- | --- |
+| A Merkle tree of the history | Rejected in [state-digest.md](state-digest.md) |
+| Put the feeds into the digest | An upgraded replica lacks rows that a rebuilt one has, and their encoding would become a rule |
+| Download the feeds from two sources, and compare | Twice the bytes, a difference shows only after the installation, and both sources must survive the copy |
+| **Each replica sums the rows that it derives, and two offers must have the same sum** | One LtHash operation a row (0.75 µs). A difference shows before anything is installed, and one surviving source can finish the copy |
+
+The price is time. With one source left, a block that reads the history waits for the whole copy. Without two equal sums the replica executes every block: that is the case for a second empty
+replica of three, and between an upgraded source and a rebuilt one whose feeds differ.
+
+Three things had to change with it. The stream index kept stale rows after a restart, so correct replicas differed. A restarted source served its current feeds, so the undo log now covers them.
+And a lazy row read the store under the monitor that the copy needs, which would have deadlocked once reads wait for the copy.
 
 ## Costs and limits
 

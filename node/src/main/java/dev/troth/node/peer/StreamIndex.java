@@ -1,6 +1,7 @@
 package dev.troth.node.peer;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.state.Table;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -37,7 +38,7 @@ final class StreamIndex {
 
     private static final class IndexedStream {
         final ArrayDeque<Entry> unstoredEntries = new ArrayDeque<>();
-        /** Of the rows that this process wrote. A restart leaves earlier rows in the store, where they do no harm. */
+        /** Of every stored row, so that all replicas delete the same rows at a checkpoint. */
         final ArrayDeque<Long> rowEndSequences = new ArrayDeque<>();
     }
 
@@ -47,6 +48,7 @@ final class StreamIndex {
 
     StreamIndex(StateReader store) {
         this.store = store;
+        loadRowKeys();
     }
 
     synchronized void add(long height, OutgoingBatch batch) {
@@ -80,6 +82,16 @@ final class StreamIndex {
     /** Forgets everything but the rows of the store. */
     synchronized void clear() {
         streams.clear();
+        loadRowKeys();
+    }
+
+    private void loadRowKeys() {
+        store.visitRows(
+                new byte[] {KEY_PREFIX},
+                new byte[] {KEY_PREFIX + 1},
+                row -> streams.computeIfAbsent(Table.getId(row.key()), _ -> new IndexedStream())
+                        .rowEndSequences
+                        .addLast(ByteBuffer.wrap(row.key()).getLong(row.key().length - Long.BYTES)));
     }
 
     synchronized void onStored(long height) {

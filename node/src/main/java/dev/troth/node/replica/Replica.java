@@ -327,7 +327,8 @@ public final class Replica implements ReplicaService {
         if (loadedState != null) {
             applyKeySet(loadedState.getKeySet());
         }
-        stateTransfer.start(loadedState, () -> history.getKeyHistory(config.organizationId()));
+        stateTransfer.start(
+                loadedState, () -> history.getKeyHistory(config.organizationId()), peers::getMemberStatuses);
         log.start(new LogListener(), initialCertifiedHeight);
         history.start();
         repair.start(rebuilder::onRepairFailed);

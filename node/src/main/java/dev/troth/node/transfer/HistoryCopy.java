@@ -18,15 +18,24 @@ final class HistoryCopy {
     private final ReadThroughStore store;
     private final RemoteSnapshot remote;
     private final StoredSum certified;
+    private final ProjectionSum agreed;
+    private final ProjectionSum projections;
     private final RowDownload download;
     private final RowSum sum = RowSum.createHistorySum();
     private long copiedBytes;
 
     HistoryCopy(
-            Executor executor, SourceSet sources, RemoteSnapshot remote, ReadThroughStore store, StoredSum certified) {
+            Executor executor,
+            SourceSet sources,
+            RemoteSnapshot remote,
+            ReadThroughStore store,
+            StoredSum certified,
+            ProjectionSum agreed) {
         this.store = store;
         this.remote = remote;
         this.certified = certified;
+        this.agreed = agreed;
+        projections = agreed.copyImmediatePart();
         download = new RowDownload(
                 executor,
                 sources,
@@ -49,6 +58,8 @@ final class HistoryCopy {
         for (EncodedRow row : rows) {
             if (Packs.isPacked(row.key()) || StateParts.isHistoryRow(row.key())) {
                 sum.addRow(row);
+            } else {
+                projections.addRow(row);
             }
             copiedBytes += row.key().length + Objects.requireNonNull(row.value()).length;
         }
@@ -56,9 +67,9 @@ final class HistoryCopy {
     }
 
     private void verifyHistory() {
-        if (!certified.sum().hasHistorySum(sum)) {
-            throw remote.haltReplica(
-                    "the rows from replica=" + download.getSourceId() + " do not have the certified digest");
+        if (!certified.sum().hasHistorySum(sum) || !projections.toBytes().equals(agreed.toBytes())) {
+            throw remote.haltReplica("the rows from replica=" + download.getSourceId()
+                    + " do not have the certified digest or the agreed projection sum");
         }
         store.markComplete();
         store.deleteMarkers();

@@ -1,5 +1,6 @@
 package dev.troth.node.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.digest.RowSum;
 import dev.troth.core.digest.StateParts;
 import dev.troth.core.digest.StoredSum;
@@ -18,15 +19,19 @@ final class LiveStateDownload {
     private final Executor executor;
     private final SourceSet sources;
     private final StoredSum certified;
+    private final ByteString projectionDigest;
     private final List<EncodedRow> rows = new ArrayList<>();
     private RowSum sum;
+    private ProjectionSum projections;
+    private ByteString projectionLanes = ByteString.EMPTY;
     private RowDownload download;
     private boolean isVerified;
 
-    LiveStateDownload(Executor executor, SourceSet sources, StoredSum certified) {
+    LiveStateDownload(Executor executor, SourceSet sources, StoredSum certified, ByteString projectionDigest) {
         this.executor = executor;
         this.sources = sources;
         this.certified = certified;
+        this.projectionDigest = projectionDigest;
         restartDownload();
     }
 
@@ -37,6 +42,11 @@ final class LiveStateDownload {
         return isVerified ? rows : null;
     }
 
+    /** Requires that {@link #pollRows} has returned the rows. */
+    ProjectionSum getProjectionSum() {
+        return new ProjectionSum(projectionLanes);
+    }
+
     void cancel() {
         download.cancel();
     }
@@ -44,22 +54,36 @@ final class LiveStateDownload {
     private void restartDownload() {
         rows.clear();
         sum = RowSum.createLiveSum();
+        projections = new ProjectionSum();
+        projectionLanes = ByteString.EMPTY;
         download = new RowDownload(
                 executor, sources, TransferRanges.IMMEDIATE, /* needsPacks= */ false, this::addPage, this::verifyRows);
     }
 
     private void addPage(List<EncodedRow> page) {
-        page.stream().filter(row -> StateParts.isLive(row.key())).forEach(sum::addRow);
+        for (EncodedRow row : page) {
+            if (StateParts.isLive(row.key())) {
+                sum.addRow(row);
+            } else if (ProjectionSum.isSumRow(row)) {
+                projectionLanes = ProjectionSum.decodeLanes(row.value(), certified.height());
+            } else {
+                projections.addRow(row);
+            }
+        }
         rows.addAll(page);
     }
 
     private void verifyRows() {
-        isVerified = certified.sum().hasLiveSum(sum);
+        isVerified = certified.sum().hasLiveSum(sum)
+                && ProjectionSum.computeDigest(projectionLanes).equals(projectionDigest)
+                && projections
+                        .toBytes()
+                        .equals(getProjectionSum().copyImmediatePart().toBytes());
         if (isVerified) {
             rows.add(certified.toRow());
         } else {
             LOGGER.warn(
-                    "Discarded live state that does not have the certified digest: replica={} height={}",
+                    "Discarded live state that does not have the certified digest or the agreed projection sum: replica={} height={}",
                     download.getSourceId(),
                     certified.height());
             sources.removeSource(download.getSourceId());

@@ -1,5 +1,6 @@
 package dev.troth.node.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.digest.StateSum;
 import dev.troth.core.digest.StoredSum;
 import dev.troth.ledger.VerificationException;
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
 final class OfferCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(OfferCollector.class);
 
-    /** A checkpoint whose sum a majority has signed. {@code keyHistory} is verified too. */
-    record Selection(StoredSum certified, List<Certificate> keyHistory, List<String> sourceIds) {}
+    /** A checkpoint whose sum a majority has signed. {@code keyHistory} is verified too, and every source has {@code projectionDigest}. */
+    record Selection(
+            StoredSum certified, ByteString projectionDigest, List<Certificate> keyHistory, List<String> sourceIds) {}
 
     private final SourceClient client;
     private final Federation federation;
@@ -53,7 +55,7 @@ final class OfferCollector {
         return calls.values().stream().filter(CompletableFuture::isDone).count();
     }
 
-    /** Returns the newest of the checkpoints from {@code minHeight} that most replicas have, or null. */
+    /** Returns the newest of the checkpoints from {@code minHeight} that most replicas share, or null if no two share one. */
     @Nullable
     Selection selectCheckpoint(long minHeight) {
         List<Selection> candidates = new ArrayList<>();
@@ -61,7 +63,9 @@ final class OfferCollector {
             StateResult answer = getAnswer(replicaId);
             for (StateOffer offer : answer.getOffersList()) {
                 try {
-                    if (offer.hasCertificate() && offer.getHeight() >= minHeight) {
+                    if (offer.hasCertificate()
+                            && !offer.getProjectionDigest().isEmpty()
+                            && offer.getHeight() >= minHeight) {
                         candidates.add(verifyOffer(offer, answer.getKeyHistoryList()));
                     }
                 } catch (VerificationException exception) {
@@ -74,6 +78,7 @@ final class OfferCollector {
             }
         }
         return candidates.stream()
+                .filter(candidate -> candidate.sourceIds().size() >= SourceSet.MIN_AGREEING_COUNT)
                 .max(Comparator.<Selection>comparingInt(
                                 candidate -> candidate.sourceIds().size())
                         .thenComparingLong(candidate -> candidate.certified().height()))
@@ -101,8 +106,9 @@ final class OfferCollector {
         List<String> sourceIds = calls.keySet().stream()
                 .filter(id -> getAnswer(id).getOffersList().stream()
                         .anyMatch(other -> other.getHeight() == offer.getHeight()
-                                && other.getSum().equals(offer.getSum())))
+                                && other.getSum().equals(offer.getSum())
+                                && other.getProjectionDigest().equals(offer.getProjectionDigest())))
                 .toList();
-        return new Selection(new StoredSum(offer.getHeight(), sum), epochEnds, sourceIds);
+        return new Selection(new StoredSum(offer.getHeight(), sum), offer.getProjectionDigest(), epochEnds, sourceIds);
     }
 }

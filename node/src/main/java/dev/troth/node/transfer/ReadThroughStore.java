@@ -32,6 +32,9 @@ final class ReadThroughStore implements StateStore {
     private final StateStore local;
     private volatile @Nullable RemoteSnapshot remote;
 
+    /** Whether a read stores the remote rows that it finds. */
+    private volatile boolean storesReads;
+
     /** Empties {@code local} if an earlier process left it incomplete. */
     ReadThroughStore(StateStore local) {
         this.local = local;
@@ -98,6 +101,12 @@ final class ReadThroughStore implements StateStore {
         }
         Map<ByteString, ByteString> remoteValues = new HashMap<>();
         snapshot.readValues(remoteKeys, remoteValues::put);
+        if (isComplete()) {
+            return local.getAll(keys);
+        }
+        if (storesReads) {
+            storeRemoteValues(remoteKeys, remoteValues);
+        }
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         for (byte[] key : keys) {
             ByteString value = remoteValues.get(ByteString.copyFrom(key));
@@ -124,11 +133,39 @@ final class ReadThroughStore implements StateStore {
         Set<EncodedRow> rows = new TreeSet<>(EncodedRow.KEY_ORDER);
         rows.addAll(local.scan(start, end, limit));
         rows.addAll(snapshot.scanRows(start, end, limit));
-        return rows.stream().limit(limit).toList();
+        return isComplete()
+                ? local.scan(start, end, limit)
+                : rows.stream().limit(limit).toList();
     }
 
     @Override
-    public synchronized void write(List<EncodedRow> rows) {
+    public void write(List<EncodedRow> rows) {
+        if (!isComplete()) {
+            // A lazy row reads this store. That read can wait for the copy, which needs the monitor, so its inputs
+            // become local first.
+            storesReads = true;
+            for (EncodedRow row : rows) {
+                var _ = row.value();
+            }
+            storesReads = false;
+        }
+        writeWithMarkers(rows);
+    }
+
+    private synchronized void storeRemoteValues(List<ByteString> keys, Map<ByteString, ByteString> values) {
+        List<EncodedRow> rows = new ArrayList<>();
+        for (ByteString key : keys) {
+            ByteString value = values.get(key);
+            if (!Packs.isPacked(key.toByteArray()) && isRemote(key.toByteArray())) {
+                rows.add(new EncodedRow(key.toByteArray(), value == null ? null : value.toByteArray()));
+            }
+        }
+        if (!rows.isEmpty() && !isComplete()) {
+            writeWithMarkers(rows);
+        }
+    }
+
+    private synchronized void writeWithMarkers(List<EncodedRow> rows) {
         if (isComplete()) {
             local.write(rows);
             return;

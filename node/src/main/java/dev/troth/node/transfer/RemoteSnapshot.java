@@ -2,6 +2,8 @@ package dev.troth.node.transfer;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyRange;
@@ -11,18 +13,18 @@ import dev.troth.proto.StateQuery;
 import dev.troth.proto.StateResult;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Blocking reads of a checkpoint that other replicas retain. A lookup asks every source and compares their answers:
- * otherwise one replica's wrong row would get this replica's signature too, and so a majority. Thread-safe.
+ * Blocking reads of a checkpoint that other replicas retain. A read needs equal answers from two sources: otherwise one
+ * replica's wrong row would get this replica's signature too, and so a majority. Without them it waits until the local copy
+ * is verified. Thread-safe.
  */
 final class RemoteSnapshot {
-    private static final Duration MIN_COMPARISON_TIMEOUT = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long MAX_CACHED_BYTES = 16 << 20;
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
@@ -30,6 +32,7 @@ final class RemoteSnapshot {
 
     private final Environment environment;
     private final SourceSet sources;
+    private final BooleanSupplier isCopyVerified;
     private final Cache<ByteString, StateResult.Row> cachedRows = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_BYTES)
@@ -37,12 +40,13 @@ final class RemoteSnapshot {
                     CACHE_ENTRY_OVERHEAD_BYTES + key.size() + row.getValue().size())
             .build();
 
-    RemoteSnapshot(Environment environment, SourceSet sources) {
+    RemoteSnapshot(Environment environment, SourceSet sources, BooleanSupplier isCopyVerified) {
         this.environment = environment;
         this.sources = sources;
+        this.isCopyVerified = isCopyVerified;
     }
 
-    /** Passes each of {@code keys} that exists to {@code output}, with its value. */
+    /** Passes each of {@code keys} that exists to {@code output}, with its value. It stops once the local copy is verified. */
     void readValues(List<ByteString> keys, BiConsumer<ByteString, ByteString> output) {
         List<ByteString> missingKeys = new ArrayList<>();
         for (ByteString key : keys) {
@@ -57,7 +61,11 @@ final class RemoteSnapshot {
             StateQuery.Builder query = StateQuery.newBuilder();
             query.getLookupBuilder()
                     .addAllKeys(missingKeys.subList(next, Math.min(missingKeys.size(), next + MAX_KEYS_PER_QUERY)));
-            for (StateResult.Row row : querySources(query).getRowsList()) {
+            StateResult result = querySources(query);
+            if (result == null) {
+                return;
+            }
+            for (StateResult.Row row : result.getRowsList()) {
                 ByteString key = missingKeys.get(next++);
                 cachedRows.put(key, row);
                 if (row.hasValue()) {
@@ -67,6 +75,7 @@ final class RemoteSnapshot {
         }
     }
 
+    /** It stops once the local copy is verified. */
     List<EncodedRow> scanRows(byte[] start, byte[] end, int limit) {
         List<EncodedRow> rows = new ArrayList<>();
         while (rows.size() < limit) {
@@ -76,6 +85,9 @@ final class RemoteSnapshot {
             StateResult page = querySources(
                     RowDownload.createScan(List.of(RowDownload.createRange(next, end)), limit - rows.size()));
 
+            if (page == null) {
+                break;
+            }
             rows.addAll(RowDownload.decodeRows(page));
             if (!page.getTruncated()) {
                 break;
@@ -100,39 +112,24 @@ final class RemoteSnapshot {
         }
     }
 
-    private StateResult querySources(StateQuery.Builder query) {
-        long startNanos = environment.getMonotonicNanos();
-        Map<String, CompletableFuture<StateResult>> calls = new LinkedHashMap<>();
-        var first = new CompletableFuture<StateResult>();
+    /** Returns null if the local copy is verified before two sources agree. */
+    private @Nullable StateResult querySources(StateQuery.Builder query) {
+        List<CompletableFuture<StateResult>> calls = new ArrayList<>();
+        Multiset<StateResult> answers = ConcurrentHashMultiset.create();
+        var agreed = new CompletableFuture<StateResult>();
         for (String sourceId : sources.listIds()) {
-            CompletableFuture<StateResult> call =
-                    sources.sendQuery(sourceId, query.setMaxBytes(SourceClient.MAX_RESPONSE_BYTES));
-            calls.put(sourceId, call);
-            var _ = call.thenAccept(result -> {
-                if (!result.getUnavailable()) {
-                    first.complete(result);
+            calls.add(sources.sendQuery(sourceId, query.setMaxBytes(SourceClient.MAX_RESPONSE_BYTES)));
+            var _ = calls.getLast().thenAccept(result -> {
+                if (!result.getUnavailable() && answers.add(result, 1) + 1 >= SourceSet.MIN_AGREEING_COUNT) {
+                    agreed.complete(result);
                 }
             });
         }
-        while (!environment.waitForCompletion(first, POLL_INTERVAL)) {
+        while (!environment.waitForCompletion(agreed, POLL_INTERVAL) && !isCopyVerified.getAsBoolean()) {
             requireSource();
             sources.repeatRequests();
         }
-        // Only the feeds are scanned, and their rows can differ between correct replicas.
-        if (query.hasLookup()) {
-            Duration timeout = MIN_COMPARISON_TIMEOUT.plusNanos(environment.getMonotonicNanos() - startNanos);
-            calls.forEach((sourceId, call) -> compareAnswer(sourceId, call, first.join(), timeout));
-        }
-        calls.values().forEach(call -> call.cancel(false));
-        return first.join();
-    }
-
-    private void compareAnswer(
-            String sourceId, CompletableFuture<StateResult> call, StateResult expected, Duration timeout) {
-        if (!environment.waitForCompletion(call, sources.isSlow(sourceId) ? Duration.ZERO : timeout)) {
-            sources.markSlow(sourceId);
-        } else if (!call.join().getUnavailable() && !call.join().equals(expected)) {
-            throw haltReplica("the replicas " + sources.listIds() + " have different values of a row");
-        }
+        calls.forEach(call -> call.cancel(false));
+        return agreed.isDone() ? agreed.join() : null;
     }
 }

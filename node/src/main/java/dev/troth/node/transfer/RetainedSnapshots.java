@@ -1,6 +1,5 @@
 package dev.troth.node.transfer;
 
-import dev.troth.core.digest.StateParts;
 import dev.troth.core.digest.StoredSum;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateReader;
@@ -12,12 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,9 @@ final class RetainedSnapshots {
 
         // Guarded by the monitor of the enclosing object.
         boolean isDurable;
+
+        /** The replicas whose latest transfer reads this snapshot. */
+        final Set<String> readerIds = new TreeSet<>();
 
         /** The history rows that later checkpoints have written, and that the {@link UndoLog} may lack. */
         final List<byte[]> changedKeys = new ArrayList<>();
@@ -82,12 +88,13 @@ final class RetainedSnapshots {
         }
     }
 
-    /** Opens the snapshots that an earlier process made durable. Call it after the loaded checkpoint is retained. */
-    synchronized void restoreSnapshots() {
+    /** Opens the snapshots that an earlier process made durable, which any of {@code memberIds} may read. Call it after the loaded checkpoint is retained. */
+    synchronized void restoreSnapshots(List<String> memberIds) {
         for (UndoLog log : UndoLog.listLogs(store)) {
             Entry entry = entriesByHeight.computeIfAbsent(
                     log.height(), _ -> new Entry(nanoClock.getAsLong() + LEASE.toNanos()));
             entry.isDurable = true;
+            entry.readerIds.addAll(memberIds);
             if (entry.snapshot == null) {
                 entry.hasLiveState = false;
                 entry.snapshot = log.openSnapshot();
@@ -99,7 +106,7 @@ final class RetainedSnapshots {
     synchronized void recordChanges(List<EncodedRow> rows) {
         List<byte[]> keys = rows.stream()
                 .map(EncodedRow::key)
-                .filter(StateParts::isHistoryRow)
+                .filter(TransferRanges::isDeferred)
                 .toList();
         entriesByHeight.forEach((height, entry) -> {
             StateSnapshot snapshot = entry.snapshot;
@@ -111,8 +118,15 @@ final class RetainedSnapshots {
         });
     }
 
-    /** Makes the history of the snapshot at {@code height}, if there is one, survive a restart. */
-    synchronized void makeDurable(long height) {
+    /** Makes the history of the snapshot at {@code height}, if there is one, survive a restart and the absence of {@code readerId}. */
+    synchronized void makeDurable(long height, String readerId) {
+        entriesByHeight.forEach((otherHeight, other) -> {
+            if (otherHeight == height) {
+                other.readerIds.add(readerId);
+            } else if (otherHeight < height) {
+                other.readerIds.remove(readerId);
+            }
+        });
         Entry entry = entriesByHeight.get(height);
         StateSnapshot snapshot = entry == null ? null : entry.snapshot;
         if (entry != null && snapshot != null && !entry.isDurable) {
@@ -127,12 +141,10 @@ final class RetainedSnapshots {
     List<StateOffer> listOffers() {
         List<StateOffer> offers = new ArrayList<>();
         entriesByHeight.forEach((height, entry) -> {
-            StoredSum stored = readSnapshot(height, /* needsLiveState= */ true, StoredSum::readFrom);
+            StateOffer.Builder offer =
+                    readSnapshot(height, /* needsLiveState= */ true, snapshot -> createOffer(snapshot, height));
             Certificate certificate = entry.nextCertificate;
-            if (stored != null) {
-                StateOffer.Builder offer = StateOffer.newBuilder()
-                        .setHeight(height)
-                        .setSum(stored.sum().lanes());
+            if (offer != null) {
                 offers.add((certificate == null ? offer : offer.setCertificate(certificate)).build());
             }
         });
@@ -156,8 +168,8 @@ final class RetainedSnapshots {
         }
     }
 
-    /** Call it once for each stored checkpoint. */
-    synchronized void closeExpiredSnapshots() {
+    /** Call it once for each stored checkpoint. A snapshot's history stays while {@code mayBeCopying} accepts one of its readers. */
+    synchronized void closeExpiredSnapshots(Predicate<String> mayBeCopying) {
         entriesByHeight.values().forEach(entry -> entry.unreadCheckpointCount.incrementAndGet());
         entriesByHeight.descendingMap().entrySet().stream()
                 .filter(entry -> entry.getValue().snapshot != null)
@@ -165,7 +177,14 @@ final class RetainedSnapshots {
                 .filter(entry -> nanoClock.getAsLong() - entry.getValue().leaseEndNanos >= 0)
                 .filter(entry -> !entry.getValue().isDurable
                         || entry.getValue().unreadCheckpointCount.get() >= LEASE_CHECKPOINT_COUNT)
-                .forEach(entry -> closeSnapshot(entry.getKey()));
+                .forEach(entry -> {
+                    if (entry.getValue().isDurable
+                            && entry.getValue().readerIds.stream().anyMatch(mayBeCopying)) {
+                        reopenSnapshot(entry.getKey(), entry.getValue());
+                    } else {
+                        closeSnapshot(entry.getKey());
+                    }
+                });
     }
 
     synchronized void closeAllSnapshots() {
@@ -186,6 +205,29 @@ final class RetainedSnapshots {
         }
         if (entry != null && entry.isDurable) {
             new UndoLog(store, height).deleteRows();
+        }
+    }
+
+    private static StateOffer.@Nullable Builder createOffer(StateReader snapshot, long height) {
+        StoredSum stored = StoredSum.readFrom(snapshot);
+        return stored == null
+                ? null
+                : StateOffer.newBuilder()
+                        .setHeight(height)
+                        .setSum(stored.sum().lanes())
+                        .setProjectionDigest(ProjectionSum.computeDigest(ProjectionSum.readLanes(snapshot, height)));
+    }
+
+    /** Continues from the {@link UndoLog} alone, so that the store can discard the rows that it has replaced since. */
+    private void reopenSnapshot(long height, Entry entry) {
+        lock.writeLock().lock();
+        try {
+            Objects.requireNonNull(entry.snapshot).close();
+            entry.hasLiveState = false;
+            entry.snapshot = new UndoLog(store, height).openSnapshot();
+            entry.unreadCheckpointCount.set(0);
+        } finally {
+            lock.writeLock().unlock();
         }
     }
 }

@@ -62,7 +62,7 @@ final class SnapshotServer {
         var call = new Call(replicaId, request.getCallId());
         ByteString result = chunkedResults.asMap().remove(call);
         if (result == null) {
-            result = evaluateQuery(request.getQuery()).toByteString();
+            result = evaluateQuery(replicaId, request.getQuery()).toByteString();
         }
         int start = Math.clamp(request.getOffset(), 0, result.size());
         int end = start
@@ -86,16 +86,16 @@ final class SnapshotServer {
                 StateTraffic.newBuilder().setResponse(response).build().toByteString());
     }
 
-    private StateResult evaluateQuery(StateQuery query) {
-        StateResult result = query.getOffers() ? listOffers() : readSnapshot(query);
+    private StateResult evaluateQuery(String replicaId, StateQuery query) {
+        StateResult result = query.getOffers() ? listOffers() : readSnapshot(replicaId, query);
         return result != null
                 ? result
                 : StateResult.newBuilder().setUnavailable(true).build();
     }
 
-    private @Nullable StateResult readSnapshot(StateQuery query) {
+    private @Nullable StateResult readSnapshot(String replicaId, StateQuery query) {
         if (!query.hasLookup()) {
-            snapshots.makeDurable(query.getHeight());
+            snapshots.makeDurable(query.getHeight(), replicaId);
         }
         boolean needsLiveState = query.getScan().getRangesList().stream()
                 .anyMatch(range -> !TransferRanges.isDeferred(range.getStart().toByteArray()));

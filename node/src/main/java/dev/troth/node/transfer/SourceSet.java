@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas that retain one checkpoint, and whether each answers. Thread-safe. */
 final class SourceSet {
+    /** This many sources must agree on whatever no certificate covers. */
+    static final int MIN_AGREEING_COUNT = 2;
+
     private static final long RENEWAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A change of source discards a partly received row, and one response can occupy a narrow link for seconds. */
@@ -22,7 +25,7 @@ final class SourceSet {
 
     private static final class Source {
         long heardNanos;
-        boolean isSlow;
+
         CompletableFuture<StateResult> renewal = CompletableFuture.completedFuture(StateResult.getDefaultInstance());
 
         Source(long nowNanos) {
@@ -88,19 +91,6 @@ final class SourceSet {
         }
     }
 
-    /** Lookups do not wait for a slow source until it has answered the next renewal. */
-    synchronized void markSlow(String sourceId) {
-        Source source = sourcesById.get(sourceId);
-        if (source != null) {
-            source.isSlow = true;
-        }
-    }
-
-    synchronized boolean isSlow(String sourceId) {
-        Source source = sourcesById.get(sourceId);
-        return source == null || source.isSlow;
-    }
-
     /** Returns {@code currentId} unless another source has answered much later, or null if no source is left. */
     synchronized @Nullable String selectSource(String currentId) {
         long nowNanos = nanoClock.getAsLong();
@@ -130,7 +120,6 @@ final class SourceSet {
             unansweredIntervalCount++;
         }
         new LinkedHashMap<>(sourcesById).forEach((id, source) -> {
-            source.isSlow &= !source.renewal.isDone();
             if (source.renewal.isDone()) {
                 source.renewal = sendQuery(id, StateQuery.newBuilder());
             }

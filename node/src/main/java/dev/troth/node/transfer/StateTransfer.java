@@ -12,6 +12,8 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
+import dev.troth.proto.Member;
+import dev.troth.proto.MemberStatus;
 import dev.troth.proto.StateTraffic;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +53,9 @@ public final class StateTransfer {
     private volatile boolean hasInstalled;
     private volatile long nextAttemptNanos;
 
+    private volatile ProjectionSum projections = new ProjectionSum();
+    private volatile Supplier<List<MemberStatus>> memberStatuses = List::of;
+
     // Confined to the executor.
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
     private long stepStartNanos;
@@ -84,11 +89,18 @@ public final class StateTransfer {
     }
 
     /** Call it before the links and the execution start. {@code keyHistory} is that of this organization. */
-    public void start(@Nullable ChainState loadedState, Supplier<List<Certificate>> keyHistory) {
+    public void start(
+            @Nullable ChainState loadedState,
+            Supplier<List<Certificate>> keyHistory,
+            Supplier<List<MemberStatus>> members) {
+        memberStatuses = members;
         if (loadedState != null) {
+            projections = ProjectionSum.loadSum(store, loadedState.getHeight());
             onCheckpointCertified(loadedState, null);
             snapshots.retainSnapshot(loadedState.getHeight());
-            snapshots.restoreSnapshots();
+            snapshots.restoreSnapshots(loadedState.getKeySet().getMembersList().stream()
+                    .map(Member::getId)
+                    .toList());
         }
         var server = new SnapshotServer(environment, links, snapshots, keyHistory);
         links.register(GroupChannel.STATE_TRANSFER, (senderId, bytes) -> {
@@ -115,9 +127,12 @@ public final class StateTransfer {
     /** Writes the checkpoint at {@code height}. Calls must be serial. */
     public void storeCheckpoint(long height, List<EncodedRow> rows) {
         snapshots.recordChanges(rows);
-        store.write(rows);
+        rows.forEach(row -> projections.applyChange(store, row));
+        List<EncodedRow> batch = new ArrayList<>(rows);
+        batch.add(projections.toRow(height));
+        store.write(batch);
         snapshots.retainSnapshot(height);
-        snapshots.closeExpiredSnapshots();
+        snapshots.closeExpiredSnapshots(this::mayBeCopying);
     }
 
     /**
@@ -143,18 +158,25 @@ public final class StateTransfer {
         pausesExecution = false;
     }
 
+    private boolean mayBeCopying(String replicaId) {
+        return memberStatuses.get().stream()
+                .anyMatch(member ->
+                        member.getReplicaId().equals(replicaId) && (!member.getReporting() || member.getIncomplete()));
+    }
+
     private void collectOffers(OfferCollector offers, long minHeight, StateInstaller installer) {
         List<String> connectedIds = links.getConnectedReplicaIds();
         offers.requestOffers(connectedIds);
         if (offers.countAnswers() < links.getKeySet().getMembersCount() - 1
-                && !isStepOlderThan(
-                        OFFER_TIMEOUT.plus(links.getMaxRoundTrip(connectedIds).multipliedBy(2)))) {
+                && !isStepOlderThan(OFFER_TIMEOUT
+                        .multipliedBy(offers.countAnswers() == 1 && connectedIds.size() > 1 ? 3 : 1)
+                        .plus(links.getMaxRoundTrip(connectedIds).multipliedBy(2)))) {
             repeatStep(() -> collectOffers(offers, minHeight, installer));
             return;
         }
         OfferCollector.Selection selection = offers.selectCheckpoint(minHeight);
         if (selection == null) {
-            endAttempt("no replica offers a certified checkpoint of rules version 4");
+            endAttempt("no two replicas offer the same certified checkpoint of rules version 4");
             return;
         }
         client.dropCalls();
@@ -169,11 +191,12 @@ public final class StateTransfer {
                 sourceIds);
         sources = selected;
         LOGGER.info("Downloading the live state: height={} replicas={}", selected.getHeight(), sourceIds);
-        var download = new LiveStateDownload(executor, selected, selection.certified());
-        downloadLiveState(download, new Attempt(selection, selected, installer));
+        var download = new LiveStateDownload(executor, selected, selection.certified(), selection.projectionDigest());
+        downloadLiveState(new Attempt(selection, selected, download, installer));
     }
 
-    private void downloadLiveState(LiveStateDownload download, Attempt attempt) {
+    private void downloadLiveState(Attempt attempt) {
+        LiveStateDownload download = attempt.download();
         List<EncodedRow> rows = download.pollRows();
         if (rows != null) {
             beginStep(() -> installLiveState(rows, attempt));
@@ -181,7 +204,7 @@ public final class StateTransfer {
             download.cancel();
             endAttempt("no source of the live state is left");
         } else {
-            repeatStep(() -> downloadLiveState(download, attempt));
+            repeatStep(() -> downloadLiveState(attempt));
         }
     }
 
@@ -192,11 +215,12 @@ public final class StateTransfer {
             return;
         }
         StoredSum certified = attempt.selection().certified();
-        var remote = new RemoteSnapshot(environment, attempt.sources());
+        var remote = new RemoteSnapshot(environment, attempt.sources(), store::isComplete);
         Runnable storeWriter = () -> {
             hasInstalled = true;
             snapshots.closeAllSnapshots();
             store.installRows(rows, remote);
+            projections = ProjectionSum.loadSum(store, certified.height());
             rows.clear();
         };
         attempt.installer()
@@ -206,7 +230,13 @@ public final class StateTransfer {
                         storeWriter,
                         isInstalled -> executor.execute(() -> {
                             if (isInstalled) {
-                                copyHistory(new HistoryCopy(executor, attempt.sources(), remote, store, certified));
+                                copyHistory(new HistoryCopy(
+                                        executor,
+                                        attempt.sources(),
+                                        remote,
+                                        store,
+                                        certified,
+                                        attempt.download().getProjectionSum()));
                             } else {
                                 repeatStep(() -> installLiveState(rows, attempt));
                             }
@@ -248,5 +278,9 @@ public final class StateTransfer {
         executor.schedule(TICK_INTERVAL, step);
     }
 
-    private record Attempt(OfferCollector.Selection selection, SourceSet sources, StateInstaller installer) {}
+    private record Attempt(
+            OfferCollector.Selection selection,
+            SourceSet sources,
+            LiveStateDownload download,
+            StateInstaller installer) {}
 }

@@ -9,10 +9,15 @@ final class TransferRanges {
     /** This prefix and the next belong to {@link ReadThroughStore} and {@link UndoLog}, and are never transferred. */
     static final byte FIRST_LOCAL_PREFIX = 0x7E;
 
+    static final byte PROJECTION_SUM_PREFIX = 0x7D;
+
     private static final byte FIRST_PROJECTION_PREFIX = 0x50;
 
-    static final List<KeyRange> IMMEDIATE = KeyRange.listRanges(key -> StateParts.isLive(key)
-            || (key[0] >= FIRST_PROJECTION_PREFIX && key[0] < FIRST_LOCAL_PREFIX && !isDeferred(key)));
+    /** Only release 0.3.0 reads these rows. */
+    private static final byte TOKEN_PREFIX = 0x60;
+
+    static final List<KeyRange> IMMEDIATE = KeyRange.listRanges(key ->
+            StateParts.isLive(key) || key[0] == PROJECTION_SUM_PREFIX || (isProjection(key) && !isDeferred(key)));
 
     /** Packs are deferred too. */
     static final List<KeyRange> DEFERRED = KeyRange.listRanges(TransferRanges::isDeferred);
@@ -22,5 +27,10 @@ final class TransferRanges {
     static boolean isDeferred(byte[] key) {
         // The effect feed's chunks and index, and the round feed.
         return StateParts.isHistoryRow(key) || key[0] == 0x62 || key[0] == 0x63 || key[0] == 0x65;
+    }
+
+    /** Returns whether the {@link ProjectionSum} covers {@code key}. */
+    static boolean isProjection(byte[] key) {
+        return key[0] >= FIRST_PROJECTION_PREFIX && key[0] < PROJECTION_SUM_PREFIX && key[0] != TOKEN_PREFIX;
     }
 }

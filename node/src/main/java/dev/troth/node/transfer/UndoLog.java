@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import dev.troth.core.digest.StateParts;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.KeyRange;
@@ -20,8 +19,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the values that changed history rows had at the checkpoint {@code height}, so that a source can serve that history
- * after a restart. Packs need only their count, and the feeds are only appended to.
+ * Stores the values that changed deferred rows had at the checkpoint {@code height}, so that a source can serve that history
+ * after a restart. Packs need only their count.
  *
  * <pre>
  * 0x7E, 0, height         the pack count; exists while the log is complete
@@ -32,6 +31,7 @@ record UndoLog(StateStore store, long height) {
     private static final byte[] HEADER_PREFIX = {TransferRanges.FIRST_LOCAL_PREFIX, 0};
     private static final byte[] ROW_PREFIX = {TransferRanges.FIRST_LOCAL_PREFIX, 1};
     private static final int MAX_BATCH_BYTES = 16 << 20;
+    private static final int MAX_DELETION_COUNT = 65_536;
 
     static List<UndoLog> listLogs(StateStore store) {
         return store.scan(HEADER_PREFIX, ROW_PREFIX, Integer.MAX_VALUE).stream()
@@ -61,21 +61,25 @@ record UndoLog(StateStore store, long height) {
         }
     }
 
-    /** Requires that every history row that has changed since {@code height} is saved. */
+    /** Requires that every deferred row that has changed since {@code height} is saved. */
     void markComplete(long packCount) {
         store.write(List.of(new EncodedRow(getHeaderKey(), Longs.toByteArray(packCount))));
     }
 
+    /** The log of a reader that was absent for days does not fit in one batch. */
     void deleteRows() {
         List<EncodedRow> deletions = new ArrayList<>(List.of(new EncodedRow(getHeaderKey(), null)));
-        store.visitRows(
-                getRowKey(new byte[] {0}),
-                getRowKey(new byte[] {Byte.MAX_VALUE}),
-                row -> deletions.add(new EncodedRow(row.key(), null)));
+        store.visitRows(getRowKey(new byte[] {0}), getRowKey(new byte[] {Byte.MAX_VALUE}), row -> {
+            deletions.add(new EncodedRow(row.key(), null));
+            if (deletions.size() == MAX_DELETION_COUNT) {
+                store.write(List.copyOf(deletions));
+                deletions.clear();
+            }
+        });
         store.write(deletions);
     }
 
-    /** Returns the history rows and packs as of {@code height}. Its other rows are current. */
+    /** Returns the deferred rows and packs as of {@code height}. Its other rows are current. */
     StateSnapshot openSnapshot() {
         long packCount = Longs.fromByteArray(requireNonNull(store.get(getHeaderKey())));
         return new RestoredSnapshot(this, store.openSnapshot(packCount));
@@ -100,7 +104,7 @@ record UndoLog(StateStore store, long height) {
     private record RestoredSnapshot(UndoLog log, StateSnapshot current) implements StateSnapshot {
         @Override
         public byte @Nullable [] get(byte[] key) {
-            byte[] saved = StateParts.isHistoryRow(key) ? current.get(log.getRowKey(key)) : null;
+            byte[] saved = TransferRanges.isDeferred(key) ? current.get(log.getRowKey(key)) : null;
             return saved == null ? current.get(key) : decodeValue(saved);
         }
 

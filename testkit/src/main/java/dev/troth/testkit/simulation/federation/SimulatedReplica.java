@@ -40,7 +40,7 @@ final class SimulatedReplica {
     private ReplicaConfig config;
     private @Nullable Program program;
     private Runnable installationListener = () -> {};
-    private boolean mayLoseHistorySources;
+
     private long requestCount;
     private int outageCount;
     private boolean decommissioned;
@@ -141,10 +141,6 @@ final class SimulatedReplica {
     /** {@code listener} runs once, inside the process, when it has next installed the state of another replica. */
     void setInstallationListener(Runnable listener) {
         installationListener = listener;
-    }
-
-    void allowHaltWithoutHistorySource() {
-        mayLoseHistorySources = true;
     }
 
     /** Allows the running process to halt on a corrupt Raft log. */
@@ -259,13 +255,6 @@ final class SimulatedReplica {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SimulatedStorage.DiskFullException) {
                 context.recordStep("replica.halt_on_full_disk", this);
-                context.schedule(RESTART_DELAY, this::start);
-                return;
-            }
-            if (mayLoseHistorySources
-                    && cause instanceof RecoverableCorruptionException
-                    && String.valueOf(cause.getMessage()).contains("every source has")) {
-                context.recordStep("replica.halt_without_history_source", this);
                 context.schedule(RESTART_DELAY, this::start);
                 return;
             }

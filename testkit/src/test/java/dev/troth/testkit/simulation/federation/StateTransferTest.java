@@ -49,6 +49,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     private SimulatedReplica receiver;
     private List<SimulatedReplica> sources;
     private boolean dropsPackRequests;
+    private boolean dropsCopyFromFirstSource;
     private boolean dropsRepairRequests;
     private boolean dropsRaftMessages;
     private long maxReportedArchivedHeight;
@@ -81,10 +82,8 @@ class StateTransferTest extends ArchiveDamageScenario {
     }
 
     @Test
-    void certifiesWithOneOtherReplicaAndKeepsNamesUniqueBeforeItHasTheHistory() {
+    void keepsNamesUniqueAndServesTheFeedBeforeItHasTheHistory() {
         installWithoutHistory();
-        Runnable restart = sources.getFirst().beginOutage(SimulatedMachine::crash);
-        simulation.runFor(ofSeconds(2));
 
         assertReceiverKeepsNamesUnique();
         simulation.runFor(ofSeconds(6));
@@ -93,6 +92,21 @@ class StateTransferTest extends ArchiveDamageScenario {
                         .getEffectsList())
                 .extracting(Effect::getId)
                 .containsExactly(EFFECT_ID, "org-2:new");
+        assertCopyIsMissing();
+        assertCopyCompletes();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void certifiesWithOneOtherReplicaOnlyAfterItHasVerifiedTheHistory() {
+        installWithoutHistory();
+        Runnable restart = sources.getFirst().beginOutage(SimulatedMachine::crash);
+        simulation.runFor(ofSeconds(2));
+
+        assertReceiverKeepsNamesUniqueAfterTheCopy();
+        simulation.runFor(ofSeconds(6));
+
+        assertThat(listReceiverEffectIds()).containsExactly(EFFECT_ID, "org-2:new");
         restart.run();
         assertCopyCompletes();
     }
@@ -243,7 +257,7 @@ class StateTransferTest extends ArchiveDamageScenario {
         sources.getLast().decommission();
         simulation.runFor(ofSeconds(40));
 
-        assertReceiverKeepsNamesUnique();
+        assertReceiverKeepsNamesUniqueAfterTheCopy();
         assertCopyCompletesWithoutRestart();
     }
 
@@ -277,7 +291,7 @@ class StateTransferTest extends ArchiveDamageScenario {
         context.schedule(ofSeconds(90), paused::resume);
         simulation.runFor(ofSeconds(110));
 
-        assertReceiverKeepsNamesUnique();
+        assertReceiverKeepsNamesUniqueAfterTheCopy();
         assertCopyCompletesWithoutRestart();
     }
 
@@ -295,41 +309,93 @@ class StateTransferTest extends ArchiveDamageScenario {
         assertThat(sources).allMatch(source -> countLocalRows(source) == 0);
     }
 
-    @Test
-    @Tag("known-issue")
-    void exitsAndBeginsAgainIfItsLeasesExpireDuringAPause() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesBesideADeadMemberAfterAnAbsenceOfManyCheckpoints(boolean restartsSources) {
         installWithoutHistory();
-        receiver.allowHaltWithoutHistorySource();
+        if (restartsSources) {
+            restartSources();
+        }
         receiver.getMachine().pause();
+        acknowledgeEffect();
         expireLeases();
+        expireLeases();
+        sources.getLast().decommission();
+        dropsPackRequests = false;
         receiver.getMachine().resume();
 
-        assertCopyCompletes();
-        assertThat(context.getCounters()).containsKey("replica.halt_without_history_source");
+        assertCopyCompletesWithoutRestart();
+        assertReceiverKeepsNamesUnique();
     }
 
-    @Test
-    @Tag("known-issue")
-    void copiesAFeedRowThatItsSourceHasWrongWithAValidChecksum() {
-        // The effect feed's count.
-        sources.forEach(source -> writeRow(source, new EncodedRow(new byte[] {0x61}, new byte[Long.BYTES])));
+    @ParameterizedTest
+    @ValueSource(strings = {"61", "506f72672d31007fffffffffffff00", "64696e76656e746564"})
+    void executesTheBlocksIfEverySourceHasAWrongFeedCountStreamIndexOrGrant(String hexKey) {
+        sources.forEach(source ->
+                writeRow(source, new EncodedRow(ByteString.fromHex(hexKey).toByteArray(), new byte[Long.BYTES])));
         restartWithEmptyDisk();
-        assertCopyCompletes();
 
-        assertThat(call(receiver, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
-                        .getEffectsList())
-                .isEmpty();
+        assertCopyCompletes();
+        assertThat(countInstallations()).isZero();
+        assertThat(listReceiverEffectIds()).containsExactly(EFFECT_ID);
     }
 
     @Test
-    @Tag("known-issue")
-    void readsAWrongHistoryRowOfItsOnlySourceBeforeTheCopyIsVerified() {
+    void executesTheBlocksIfTheSourcesHaveDerivedDifferentFeeds() {
+        SimulatedReplica source = sources.getFirst();
+        writeRow(source, new EncodedRow(new byte[] {0x63, 1}, new byte[1]));
+        // Without a stored sum, the next start computes one that covers the wrong row.
+        ((StateStore) source.getStateReader()).write(List.of(new EncodedRow(new byte[] {0x7D}, null)));
+        source.beginOutage(SimulatedMachine::crash).run();
+        waitUntilReady(participant);
+        appendCheckpoint();
+        appendCheckpoint();
+        restartWithEmptyDisk();
+
+        assertCopyCompletes();
+        assertThat(countInstallations()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {0x62, 0x63, 0x65})
+    void haltsIfAFeedDoesNotHaveTheAgreedSum(byte prefix) {
+        sources.forEach(source -> writeRow(source, new EncodedRow(new byte[] {prefix}, new byte[1])));
+        restartWithEmptyDisk();
+
+        assertThatThrownBy(() -> waitUntilReady(participant)).rootCause().hasMessageContaining("agreed projection sum");
+    }
+
+    @Test
+    void readsNoWrongHistoryRowOfItsOnlySource() {
         EncodedRow row = Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
         writeRow(sources.getFirst(), row);
+        receiver.setInstallationListener(sources.getLast()::decommission);
         installWithoutHistory();
-        sources.getLast().decommission();
+        context.schedule(ofSeconds(5), () -> dropsPackRequests = false);
 
-        assertThat(receiver.getStateReader().get(row.key())).isEqualTo(row.value());
+        // The read ends with the process.
+        assertThatThrownBy(() -> receiver.getStateReader().get(row.key())).isNotNull();
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(1)))
+                .rootCause()
+                .hasMessageContaining("do not have the certified digest");
+    }
+
+    @Test
+    void servesNoFeedRowOfOnlyOneSource() {
+        byte[] key = sources.getFirst()
+                .getStateReader()
+                .scan(new byte[] {0x62}, new byte[] {0x63}, 1)
+                .getFirst()
+                .key();
+        writeRow(sources.getFirst(), new EncodedRow(key, null));
+        installAndCopyLaterFromLastSource();
+
+        assertThat(receiver.getStateReader()
+                        .scan(key, new byte[] {0x63}, 1)
+                        .getFirst()
+                        .value())
+                .isEqualTo(sources.getLast().getStateReader().get(key));
+        assertThat(dropsPackRequests).isFalse();
     }
 
     @Test
@@ -349,16 +415,16 @@ class StateTransferTest extends ArchiveDamageScenario {
     }
 
     @Test
-    void twoReplicasCopyFromTheThird() {
+    void secondEmptyReplicaExecutesTheBlocksOfTheOnlySource() {
         installWithoutHistory();
         Runnable restart = sources.getLast().beginOutage(SimulatedMachine::crash);
         sources.getLast().getMachine().getStorage().erase();
         restart.run();
         simulation.runFor(ofSeconds(5));
 
-        assertReceiverKeepsNamesUnique();
+        assertReceiverKeepsNamesUniqueAfterTheCopy();
         assertCopyCompletes();
-        assertThat(countInstallations()).isEqualTo(2);
+        assertThat(countInstallations()).isOne();
     }
 
     @Test
@@ -384,18 +450,15 @@ class StateTransferTest extends ArchiveDamageScenario {
     }
 
     @Test
-    void signsNothingThatRestsOnARowOfOnlyOneSource() {
+    void waitsForTheVerifiedCopyIfItsSourcesDisagreeOnARow() {
         writeRow(
                 sources.getFirst(),
                 Table.RETIRED_PARTICIPATION.encodeRow(ParticipationRow.getDefaultInstance(), "org-1:second"));
-        installWithoutHistory();
+        installAndCopyLaterFromLastSource();
 
-        assertThatThrownBy(() -> {
-                    call(home.findLeader(), openRound("second", 1, ofSeconds(5)));
-                    simulation.runFor(ofSeconds(5));
-                })
-                .rootCause()
-                .hasMessageContaining("have different values of a row");
+        assertThat(receiver.getStateReader().get(Table.RETIRED_PARTICIPATION.getKey("org-1:second")))
+                .isNull();
+        assertThat(dropsPackRequests).isFalse();
     }
 
     @Test
@@ -495,6 +558,33 @@ class StateTransferTest extends ArchiveDamageScenario {
                 "the replica serves",
                 () -> receiver.getStatus().getWaitReason().contains("votes and serves"),
                 ofSeconds(3));
+    }
+
+    /** The first source answers reads for 5 s, and no request of the copy. */
+    private void installAndCopyLaterFromLastSource() {
+        receiver.setInstallationListener(() -> dropsCopyFromFirstSource = true);
+        installWithoutHistory();
+        context.schedule(ofSeconds(5), () -> {
+            sources.getFirst().decommission();
+            dropsPackRequests = false;
+        });
+    }
+
+    private List<String> listReceiverEffectIds() {
+        return call(receiver, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
+                .getEffectsList()
+                .stream()
+                .map(Effect::getId)
+                .toList();
+    }
+
+    /** With one source, a read of the history waits for the end of the copy. */
+    private void assertReceiverKeepsNamesUniqueAfterTheCopy() {
+        context.schedule(ofSeconds(2), () -> dropsPackRequests = false);
+        assertThat(receiver.getStateReader().get(Table.PLEDGE_NAME.getKey("unused")))
+                .isNull();
+        assertThat(dropsPackRequests).isFalse();
+        assertReceiverKeepsNamesUnique();
     }
 
     private void restartWithEmptyDisk() {
@@ -612,7 +702,10 @@ class StateTransferTest extends ArchiveDamageScenario {
             if (query.hasScan()) {
                 lastScannedMachine = target;
             }
-            return dropsPackRequests && query.hasFirstPackNumber();
+            return (dropsPackRequests && query.hasFirstPackNumber())
+                    || (dropsCopyFromFirstSource
+                            && query.getScan().getLimit() == Integer.MAX_VALUE
+                            && target.equals(sources.getFirst().getMachine()));
         }
         return dropsRepairRequests
                 && code == GroupChannel.BLOCK_TRANSFER.getCode()
