@@ -84,5 +84,8 @@ public final class MemoryStateStore implements StateStore, StateSnapshot {
     }
 
     @Override
+    public void sync() {}
+
+    @Override
     public void close() {}
 }

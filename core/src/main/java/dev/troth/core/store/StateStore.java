@@ -7,6 +7,9 @@ public interface StateStore extends StateReader, AutoCloseable {
     /** Writes {@code rows} atomically. After power loss, the store holds some prefix of the completed writes. */
     void write(List<EncodedRow> rows);
 
+    /** Makes the completed writes survive a power loss. */
+    void sync();
+
     /** Returns the current rows, and the first {@code packCount} packs. */
     StateSnapshot openSnapshot(long packCount);
 

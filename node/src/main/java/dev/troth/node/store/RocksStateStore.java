@@ -212,6 +212,10 @@ public final class RocksStateStore implements StateStore {
         return corruption;
     }
 
+    /** Each write is synced before it returns. */
+    @Override
+    public void sync() {}
+
     @Override
     public void close() {
         lifecycleLock.writeLock().lock();

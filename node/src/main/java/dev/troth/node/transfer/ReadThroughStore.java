@@ -205,6 +205,11 @@ final class ReadThroughStore implements StateStore {
     }
 
     @Override
+    public void sync() {
+        local.sync();
+    }
+
+    @Override
     public void close() {
         local.close();
     }

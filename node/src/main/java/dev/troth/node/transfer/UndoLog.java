@@ -64,6 +64,7 @@ record UndoLog(StateStore store, long height) {
     /** Requires that every deferred row that has changed since {@code height} is saved. */
     void markComplete(long packCount) {
         store.write(List.of(new EncodedRow(getHeaderKey(), Longs.toByteArray(packCount))));
+        store.sync();
     }
 
     /** The log of a reader that was absent for days does not fit in one batch. */

@@ -15,17 +15,23 @@ final class SimulatedStateStore implements StateStore, StateSnapshot {
     private final Consumer<List<EncodedRow>> batchWriter;
 
     private final Runnable batchEraser;
+    private final Runnable batchSyncer;
 
     SimulatedStateStore(
-            List<List<EncodedRow>> storedBatches, Consumer<List<EncodedRow>> batchWriter, Runnable batchEraser) {
-        this(new MemoryStateStore(), batchWriter, batchEraser);
+            List<List<EncodedRow>> storedBatches,
+            Consumer<List<EncodedRow>> batchWriter,
+            Runnable batchEraser,
+            Runnable batchSyncer) {
+        this(new MemoryStateStore(), batchWriter, batchEraser, batchSyncer);
         storedBatches.forEach(rows::write);
     }
 
-    private SimulatedStateStore(MemoryStateStore rows, Consumer<List<EncodedRow>> batchWriter, Runnable batchEraser) {
+    private SimulatedStateStore(
+            MemoryStateStore rows, Consumer<List<EncodedRow>> batchWriter, Runnable batchEraser, Runnable batchSyncer) {
         this.rows = rows;
         this.batchWriter = batchWriter;
         this.batchEraser = batchEraser;
+        this.batchSyncer = batchSyncer;
     }
 
     @Override
@@ -55,7 +61,7 @@ final class SimulatedStateStore implements StateStore, StateSnapshot {
 
     @Override
     public StateSnapshot openSnapshot(long packCount) {
-        return new SimulatedStateStore(rows.openSnapshot(packCount), _ -> {}, () -> {});
+        return new SimulatedStateStore(rows.openSnapshot(packCount), _ -> {}, () -> {}, () -> {});
     }
 
     @Override
@@ -74,6 +80,11 @@ final class SimulatedStateStore implements StateStore, StateSnapshot {
         List<EncodedRow> encoded = batch.stream().map(EncodedRow::toEager).toList();
         batchWriter.accept(encoded);
         rows.write(encoded);
+    }
+
+    @Override
+    public void sync() {
+        batchSyncer.run();
     }
 
     @Override

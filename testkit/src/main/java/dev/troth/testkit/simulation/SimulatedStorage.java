@@ -174,7 +174,8 @@ public final class SimulatedStorage {
                         stateBatches.clear();
                         durableBatchCount = 0;
                     });
-                });
+                },
+                () -> durableBatchCount = stateBatches.size());
     }
 
     void countMutation() {
