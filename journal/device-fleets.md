@@ -1,0 +1,39 @@
+# A million devices in one organization
+
+## Problem
+
+An organization stopped at 220,752 resources, or when 12,000 had committed 86 quarter hours. A window was charged 1,024 bytes, and a resource with one agent 2,432.
+
+## Layout
+
+| Part | Before | Now |
+| --- | --- | --- |
+| A window's entry in the interval tree | A node and a reservation | The reservation is the node |
+| The rounds that it names | Two arrays of 4 | One reference to an entry that the whole fleet shares. Arrays only for a second round |
+| Power over time | A tree node of 104 bytes a step, and a cache of 8 KiB | 32 bytes a step in a sorted array, found by interpolation. The tree only beyond 1,024 steps |
+| Lock queue, claims, index of subjects | About 20 empty collections | Allocated on first use |
+
+Not built:
+
+- **Packing idle resources, and unpacking them on use.** A fleet pledges all at once, so every device would be unpacked at the peak.
+- **Commitments in primitive arrays**, at about 24 bytes. Holds, pruning and views would each need a second path, and a day of 100,000 devices fits without it.
+
+A window can name four rounds that nothing else refers to, which would take six times its charge. So each named round is charged once, by a reference count.
+
+## The setting
+
+Each leader logged its own `pledge_memory_gib`, so one replica's file could exhaust the others' heaps, and a definite refusal would have changed with the leader. Now the leader polls the members,
+and logs the lowest value. While one is silent, the last logged value stays. An admin's command was the alternative, but it needs the same poll. A member that restarts with a heap below
+what is already charged is still not protected.
+
+## Deletion
+
+A deletion is a put of empty terms, and the actor stays. Stored pledges refer to it by number, and a resource of the same name must inherit its declined commitments and its energy.
+It therefore frees only about half of the charge. Evicting the actor would free a third more, and need a store read for every new name.
+
+A read returns `deleted` and the version, and not 404. Otherwise creating it again would take `if_version` 0, and a delayed copy of the first put would undo the deletion and restore its agents.
+
+## A fault that the review of the shares found
+
+A subject's share counted its undecided pledges, but not those that their home had refused, which take memory until the round ends. One subject could so take the last byte.
+The share is now the sum of the real charges (`SubjectShareTest`).
