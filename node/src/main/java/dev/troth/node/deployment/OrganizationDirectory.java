@@ -12,7 +12,10 @@ import dev.troth.proto.Role;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.TokenSecrets;
 import dev.troth.protocol.json.Json;
+import io.netty.util.NetUtil;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 
@@ -28,6 +31,7 @@ public record OrganizationDirectory(Path path) {
     private static final String CA_KEY_FILE = "ca-key.pem";
     private static final String ADMIN_TOKEN_FILE = "admin.token";
     private static final String TEMPLATE_FILE = "node-template.json";
+    private static final String TLS_HOSTS_FILE = "tls-hosts.txt";
     private static final String ADMIN_NAME = "admin";
 
     /** The paths that each replica's configuration names. A relative one starts at the replica's directory. */
@@ -91,11 +95,7 @@ public record OrganizationDirectory(Path path) {
     public void renewTlsIdentity(ReplicaDirectory replica) {
         NodeConfig config = replica.readConfig();
         replica.writeTlsIdentity(
-                config,
-                readAuthority()
-                        .issue(
-                                config.getReplicaId(),
-                                List.of(replica.getAddress().host())));
+                config, readAuthority().issue(config.getReplicaId(), listTlsHosts(replica.getAddress())));
     }
 
     public Path getPublicFile() {
@@ -140,7 +140,23 @@ public record OrganizationDirectory(Path path) {
                 .setReplicaId(replicaId)
                 .build();
         return ReplicaDirectory.create(
-                path.resolve(replicaId), config, address, authority.issue(replicaId, List.of(address.host())));
+                path.resolve(replicaId), config, address, authority.issue(replicaId, listTlsHosts(address)));
+    }
+
+    /** Returns the replica's host, and those of the optional file that names the load balancers. */
+    private List<String> listTlsHosts(ReplicaAddress address) {
+        Path file = path.resolve(TLS_HOSTS_FILE);
+        List<String> hosts = new ArrayList<>(List.of(address.host()));
+        String text = Files.exists(file) ? ConfigFiles.read(file) : "";
+        for (String host :
+                text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList()) {
+            if (!host.matches("[A-Za-z0-9.-]+") && !NetUtil.isValidIpV6Address(host)) {
+                throw new DeploymentException(
+                        file + " must have one host name or IP address on each line, without a port, but has " + host);
+            }
+            hosts.add(host);
+        }
+        return hosts;
     }
 
     /** Returns the part of the configuration that all of an organization's replicas share. */

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -37,6 +38,9 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** One organization's certificate authority. Keys are ECDSA P-256, because browsers reject Ed25519 certificates. */
 public final class CertificateAuthority {
+    /** Every replica's certificate has this name too, because nginx verifies a group of servers against one name. */
+    private static final String SHARED_HOST_NAME = "replica.troth.internal";
+
     /** Certificates are backdated, so that a replica whose clock is behind still accepts them. */
     private static final Duration BACKDATING = Duration.ofDays(30);
 
@@ -106,7 +110,7 @@ public final class CertificateAuthority {
             throw new IllegalArgumentException(
                     "the CA of " + organizationId + " expired at " + authorityEnd + "; replace it first");
         }
-        var hostNames = new GeneralNames(hosts.stream()
+        var hostNames = new GeneralNames(Stream.concat(hosts.stream(), Stream.of(SHARED_HOST_NAME))
                 .distinct()
                 .map(CertificateAuthority::toGeneralName)
                 .toArray(GeneralName[]::new));

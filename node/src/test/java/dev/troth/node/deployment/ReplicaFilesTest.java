@@ -320,6 +320,20 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void addsTheLoadBalancersHostsToARenewedCertificate() throws Exception {
+        var organization = new OrganizationDirectory(directory.resolve("north"));
+        ReplicaDirectory replica = organization.listReplicas().getFirst();
+        Path hostsFile = Files.writeString(directory.resolve("north/tls-hosts.txt"), "troth.north.example\r\n\n");
+        organization.renewTlsIdentity(replica);
+
+        assertThat(openReplica("north").readTlsIdentity().parseCertificate().getSubjectAlternativeNames())
+                .contains(List.of(2, "troth.north.example"));
+
+        Files.writeString(hostsFile, "troth.north.example:7400");
+        assertThatThrownBy(() -> organization.renewTlsIdentity(replica)).hasMessageContaining("without a port");
+    }
+
+    @Test
     void refusesAnEmptySigningKeyDirectory() throws IOException {
         Path keyDirectory = directory.resolve("north/replica-1/signing-keys");
         Files.move(keyDirectory, directory.resolve("moved"));

@@ -25,7 +25,11 @@ class FederationTrustManagerTest {
         X509Certificate certificate = identity.parseCertificate();
         assertThat(ReplicaName.fromCertificate(certificate)).isEqualTo(new ReplicaName("north", "replica-2"));
         assertThat(certificate.getSubjectAlternativeNames())
-                .containsExactly(List.of(2, "localhost"), List.of(7, "127.0.0.1"), List.of(7, "0:0:0:0:0:0:0:1"));
+                .containsExactly(
+                        List.of(2, "localhost"),
+                        List.of(7, "127.0.0.1"),
+                        List.of(7, "0:0:0:0:0:0:0:1"),
+                        List.of(2, "replica.troth.internal"));
         assertThat(identity.toString()).doesNotContain("PRIVATE KEY");
     }
 
