@@ -135,7 +135,7 @@
 
 ## Audit
 
-[audit](audit.md), [audit-beside-running-backup](audit-beside-running-backup.md), [cut-bundle-height](cut-bundle-height.md),
+[audit](audit.md), [audit-without-the-home](audit-without-the-home.md), [history-index](history-index.md), [audit-beside-running-backup](audit-beside-running-backup.md), [cut-bundle-height](cut-bundle-height.md),
 [delayed-notice-accusation](delayed-notice-accusation.md), [explanation-ignores-lost-activation](explanation-ignores-lost-activation.md),
 [explanation-inherited-decline](explanation-inherited-decline.md), [export-refused-by-its-own-charge](export-refused-by-its-own-charge.md),
 [failed-export-destroyed-bundle](failed-export-destroyed-bundle.md), [false-reasons-in-explain](false-reasons-in-explain.md),
@@ -143,7 +143,7 @@
 
 ## Clients and example agents
 
-[client-failover](client-failover.md), [example-agents](example-agents.md), [example-agents-late-terms-change](example-agents-late-terms-change.md),
+[client-failover](client-failover.md), [load-balancers](load-balancers.md), [example-agents](example-agents.md), [example-agents-late-terms-change](example-agents-late-terms-change.md),
 [example-agents-locked-energy](example-agents-locked-energy.md), [example-agents-lost-condition](example-agents-lost-condition.md),
 [example-agents-slow-start](example-agents-slow-start.md), [example-agents-stale-terms](example-agents-stale-terms.md),
 [example-agents-stop](example-agents-stop.md), [example-agents-zero-offer](example-agents-zero-offer.md), [python-client](python-client.md),

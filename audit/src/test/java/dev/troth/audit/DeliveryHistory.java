@@ -38,7 +38,7 @@ public final class DeliveryHistory extends ScriptedHistory {
     }
 
     /** Upgrades by one version. The home of most rounds, a, upgrades last, so the others have its rounds in newer blocks. */
-    static DeliveryHistory runWithUpgrades(Rules initialRules) {
+    public static DeliveryHistory runWithUpgrades(Rules initialRules) {
         Map<String, Integer> upgradeHeights = Map.of("a", 80, "b", 3, "c", 8);
         return run(initialRules, organization -> {
             if (organization.getBlocks().size() >= upgradeHeights.get(organization.getId())) {
@@ -47,7 +47,7 @@ public final class DeliveryHistory extends ScriptedHistory {
         });
     }
 
-    static DeliveryHistory run(Rules initialRules, Consumer<ScriptedOrganization> afterBlock) {
+    public static DeliveryHistory run(Rules initialRules, Consumer<ScriptedOrganization> afterBlock) {
         DeliveryHistory history = new DeliveryHistory(initialRules, afterBlock);
         for (ScriptedOrganization organization : history.organizations) {
             organization.start(history.getFederation(), history.timeMillis);

@@ -1,6 +1,7 @@
 package dev.troth.audit;
 
 import com.google.protobuf.ByteString;
+import dev.troth.audit.participant.ParticipantBundleWriter;
 import dev.troth.core.block.BlockExecutor;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.block.SealedBlock;
@@ -39,6 +40,7 @@ import dev.troth.proto.Role;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RunProof;
 import dev.troth.proto.Slice;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -253,5 +255,15 @@ public final class ScriptedOrganization {
             store.write(lastBlock.getCheckpoint().getRows());
             storedHeight = height;
         }
+    }
+
+    ByteString exportAsParticipant(String roundId) throws IOException {
+        ByteString.Output output = ByteString.newOutput();
+        var writer = new ParticipantBundleWriter(roundId, getId(), this::getKeyHistory, output);
+        for (ArchivedBlock block : getBlocks()) {
+            writer.addBlock(block);
+        }
+        writer.finishBundle();
+        return output.toByteString();
     }
 }

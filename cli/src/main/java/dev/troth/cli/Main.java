@@ -6,6 +6,7 @@ import dev.troth.cli.admin.OrganizationCommand;
 import dev.troth.cli.admin.ReplicaCommand;
 import dev.troth.cli.admin.TokenCommand;
 import dev.troth.cli.audit.AuditCommand;
+import dev.troth.cli.audit.HistoryCommand;
 import dev.troth.cli.cluster.ClusterCommand;
 import dev.troth.cli.cluster.NodeCommand;
 import dev.troth.cli.common.Durations;
@@ -84,6 +85,7 @@ public final class Main {
             OpenAdrCommand.class,
             TokenCommand.class,
             AuditCommand.class,
+            HistoryCommand.class,
             TestToolPlaceholder.Bench.class,
             TestToolPlaceholder.Simulate.class,
             OrganizationCommand.class,

@@ -3,13 +3,11 @@ package dev.troth.audit.bundle;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.event.BlockEvents;
-import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.BatchProof;
 import dev.troth.proto.Block;
-import dev.troth.proto.BlockHeader;
 import dev.troth.proto.BundleBlock;
 import dev.troth.proto.BundleCause;
 import dev.troth.proto.Certificate;
@@ -21,8 +19,6 @@ import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
@@ -46,7 +42,7 @@ public final class BundleExporter {
         BundleFormat.FIRST_LINE.writeTo(output);
         AuditBundle.newBuilder().setRoundId(roundId).build().writeTo(output);
 
-        SortedMap<String, Long> lastEpochs = new TreeMap<>();
+        BundleKeys.Collector keys = new BundleKeys.Collector();
         for (long height = lastEventHeight; height > 0; ) {
             ArchivedBlock archived = readBlock.apply(height);
             BlockEvents blockEvents = BlockEvents.fromArchive(archived);
@@ -59,16 +55,15 @@ public final class BundleExporter {
                     .setCertificate(archived.getCertificate())
                     .addAllRuns(blockEvents.buildTree(inputs.getSaltSeed()).proveRuns(roundId))
                     .build();
-            recordEpoch(block.getCertificate(), lastEpochs);
-            block.getBatchesList().forEach(batch -> recordEpoch(batch.getCertificate(), lastEpochs));
+            keys.addCertificate(block.getCertificate());
+            block.getBatchesList().forEach(batch -> keys.addCertificate(batch.getCertificate()));
             AuditBundle.newBuilder().addBlocks(block).build().writeTo(output);
             height = events.getFirst().getPreviousHeight();
         }
-        AuditBundle.Builder keys = AuditBundle.newBuilder();
-        lastEpochs.forEach((organizationId, epoch) -> keys.addKeyHistoriesBuilder()
-                .setOrganizationId(organizationId)
-                .addAllEpochEnds(getKeyHistory.apply(organizationId).subList(0, Math.toIntExact(epoch))));
-        keys.build().writeTo(output);
+        AuditBundle.newBuilder()
+                .addAllKeyHistories(keys.listHistories(getKeyHistory))
+                .build()
+                .writeTo(output);
     }
 
     private BundleBlock.Builder proveCauses(ArchivedBlock archived, List<Event> events) {
@@ -98,12 +93,5 @@ public final class BundleExporter {
                 .setMessage(proofs.getMessageProof(location))
                 .setBatchIndex(batchIndexes.computeIfAbsent(proofs.getBatchProof(location), _ -> batchIndexes.size()))
                 .build();
-    }
-
-    private static void recordEpoch(Certificate certificate, Map<String, Long> lastEpochs) {
-        BlockHeader header = Certificates.getTrustedHeader(certificate);
-        if (header.getKeyEpoch() > 0) {
-            lastEpochs.merge(header.getOrganizationId(), header.getKeyEpoch(), Math::max);
-        }
     }
 }

@@ -3,6 +3,7 @@ package dev.troth.audit.explain;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static java.util.Objects.requireNonNull;
 
 import dev.troth.proto.Disposition;
 import dev.troth.proto.PledgeExplanation;
@@ -12,28 +13,29 @@ import dev.troth.proto.StandbyCall;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Times;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** Adds a round's calls, releases and stand-down to its explanation. */
 final class ContingencyEvidence {
     private final RoundExplanation.Builder explanation;
-    private final List<PledgeExplanation.Builder> accepted;
+    private final Map<Integer, PledgeExplanation.Builder> acceptedByNumber;
 
     /** The owners of the pledges that the outcome committed or retained. */
     private final Set<String> ownerIds = new TreeSet<>();
 
-    /** A pledge's number is its index in {@code accepted} plus 1. */
-    ContingencyEvidence(RoundExplanation.Builder explanation, List<PledgeExplanation.Builder> accepted) {
+    ContingencyEvidence(
+            RoundExplanation.Builder explanation, Map<Integer, PledgeExplanation.Builder> acceptedByNumber) {
         this.explanation = explanation;
-        this.accepted = accepted;
+        this.acceptedByNumber = acceptedByNumber;
     }
 
     /** Requires that the pledges have the dispositions of a decision. */
     void applyEvent(RoundEvent event, long timeMillis) {
         switch (event.getKindCase()) {
             case DECIDED ->
-                accepted.stream()
+                acceptedByNumber.values().stream()
                         .filter(pledge -> pledge.getCommittedKw() > 0 || pledge.getDisposition() == DISPOSITION_STANDBY)
                         .forEach(pledge -> ownerIds.add(Identifiers.getOrganizationId(pledge.getId())));
             case STANDBY_CALLED -> {
@@ -56,7 +58,7 @@ final class ContingencyEvidence {
                                 DISPOSITION_SURPLUS,
                                 "it was released uncalled at " + Times.formatTime(timeMillis)));
             case DELIVERY_REPORTED ->
-                accepted.get(event.getDeliveryReported().getNumber() - 1)
+                requireNonNull(acceptedByNumber.get(event.getDeliveryReported().getNumber()))
                         .setDeliveredKwh(event.getDeliveryReported().getDeliveredKwh());
             case STOOD_DOWN ->
                 explanation
@@ -77,7 +79,7 @@ final class ContingencyEvidence {
     }
 
     private PledgeExplanation.Builder endStandby(int number, Disposition disposition, String description) {
-        PledgeExplanation.Builder pledge = accepted.get(number - 1);
+        PledgeExplanation.Builder pledge = requireNonNull(acceptedByNumber.get(number));
         return pledge.setDisposition(disposition).setReason(pledge.getReason() + "; " + description);
     }
 }

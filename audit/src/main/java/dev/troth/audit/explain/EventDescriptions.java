@@ -218,7 +218,7 @@ public final class EventDescriptions {
                 + describeAnswer(answered.hasRefusal(), answered.getRefusal());
     }
 
-    private static String describePledge(String id, PledgeTerms terms) {
+    static String describePledge(String id, PledgeTerms terms) {
         return "pledge " + id + " (" + terms.getKw() + " kW of " + terms.getResource() + ", "
                 + formatEnum(terms.getEscrow()) + ")";
     }

@@ -1,5 +1,6 @@
 package dev.troth.audit.explain;
 
+import static dev.troth.audit.SpreadsheetCsv.printRow;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.proto.PledgeExplanation;
@@ -14,9 +15,6 @@ import org.apache.commons.csv.CSVPrinter;
 
 /** Writes an explanation's two tables as RFC 4180 CSV. */
 public final class ExplanationCsv {
-    /** A spreadsheet evaluates a cell that starts with one of these. Ids may start with '-', and subjects are free text. */
-    private static final String FORMULA_STARTS = "=+-@\t\r";
-
     private ExplanationCsv() {}
 
     public static void writePledges(RoundExplanation explanation, Appendable output) throws IOException {
@@ -90,15 +88,6 @@ public final class ExplanationCsv {
                     entry.getKind(),
                     entry.getDescription());
         }
-    }
-
-    private static void printRow(CSVPrinter csv, Object... cells) throws IOException {
-        for (Object cell : cells) {
-            boolean isFormula =
-                    cell instanceof String text && !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0;
-            csv.print(isFormula ? "'" + cell : cell);
-        }
-        csv.println();
     }
 
     private static String formatTime(long millis) {

@@ -29,6 +29,7 @@ import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,8 +41,7 @@ public final class RoundExplainer {
     private final RoundExplanation.Builder explanation = RoundExplanation.newBuilder();
     private final List<PledgeExplanation.Builder> offers = new ArrayList<>();
 
-    /** A pledge's number is its index plus 1. */
-    private final List<PledgeExplanation.Builder> accepted = new ArrayList<>();
+    private final Map<Integer, PledgeExplanation.Builder> acceptedByNumber = new LinkedHashMap<>();
 
     /** Why a pledge was withdrawn, by pledge id. */
     private final Map<String, String> withdrawals = new HashMap<>();
@@ -49,14 +49,24 @@ public final class RoundExplainer {
     private RoundExplainer() {}
 
     public static RoundExplanation explain(VerifiedRound round) {
+        BlockHeader lastHeader = round.events().getLast().header();
+        return explainEvents(round.roundId(), round.events(), /* hasAllPledges= */ true)
+                .setSettled(round.isSettled())
+                .setCompleteBeforeHeight(lastHeader.getHeight())
+                .setCompleteBeforeMillis(lastHeader.getTimeMillis())
+                .build();
+    }
+
+    /** The timeline has one entry for each of {@code events}, in their order. */
+    static RoundExplanation.Builder explainEvents(String roundId, List<CertifiedEvent> events, boolean hasAllPledges) {
         RoundExplainer explainer = new RoundExplainer();
         EventDescriptions descriptions =
                 new EventDescriptions(number -> explainer.getPledge(number).getId());
         EffectEvidence evidence = new EffectEvidence(explainer::getPledge);
         AssuranceEvidence assurance = new AssuranceEvidence();
-        ContingencyEvidence contingencies = new ContingencyEvidence(explainer.explanation, explainer.accepted);
-        String homeId = Identifiers.getOrganizationId(round.roundId());
-        for (CertifiedEvent certified : round.events()) {
+        ContingencyEvidence contingencies = new ContingencyEvidence(explainer.explanation, explainer.acceptedByNumber);
+        String homeId = Identifiers.getOrganizationId(roundId);
+        for (CertifiedEvent certified : events) {
             Event event = certified.event();
             RoundEvent roundEvent = event.getRound();
             explainer.applyEvent(roundEvent, event.getTimeMillis());
@@ -74,21 +84,16 @@ public final class RoundExplainer {
                     .setKind(roundEvent.getKindCase().name().toLowerCase(Locale.ROOT))
                     .setDescription(descriptions.describeEvent(roundEvent, event.getTimeMillis())));
         }
-        for (int number = 1; number <= explainer.accepted.size(); number++) {
+        for (int number : explainer.acceptedByNumber.keySet()) {
             if (explainer.getPledge(number).getCommittedKw() > 0) {
                 evidence.explainEffect(number);
             }
         }
-        assurance.explainAssurance(explainer.explanation, explainer::getPledge);
+        if (hasAllPledges) {
+            assurance.explainAssurance(explainer.explanation, explainer::getPledge);
+        }
         explainer.offers.forEach(explainer.explanation::addPledges);
-        BlockHeader lastHeader = round.events().getLast().header();
-        return explainer
-                .explanation
-                .setRoundId(round.roundId())
-                .setSettled(round.isSettled())
-                .setCompleteBeforeHeight(lastHeader.getHeight())
-                .setCompleteBeforeMillis(lastHeader.getTimeMillis())
-                .build();
+        return explainer.explanation.setRoundId(roundId);
     }
 
     private void applyEvent(RoundEvent event, long timeMillis) {
@@ -128,7 +133,8 @@ public final class RoundExplainer {
                     .setReason("refused: " + answered.getRefusal().getMessage());
             return;
         }
-        accepted.add(pledge.setReason("accepted; the log ends before the round's outcome"));
+        acceptedByNumber.put(
+                answered.getNumber(), pledge.setReason("accepted; the log ends before the round's outcome"));
         if (!pledge.getTerms().getReplaces().isEmpty()) {
             withdrawals.put(
                     pledge.getTerms().getReplaces(),
@@ -180,6 +186,6 @@ public final class RoundExplainer {
     }
 
     private PledgeExplanation.Builder getPledge(int number) {
-        return accepted.get(number - 1);
+        return Objects.requireNonNull(acceptedByNumber.get(number));
     }
 }

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedOrganization;
+import dev.troth.audit.export.ArchiveExporter;
+import dev.troth.audit.export.IndexedHeights;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
@@ -91,12 +93,12 @@ class BundleVerifierTest {
     void exportsTheSameBytesFromTheArchiveAlone(@TempDir Path directory) throws IOException {
         try (BlockArchive archive = BlockArchive.open(new LocalDisk(directory))) {
             HISTORY.a.getBlocks().forEach(archive::append);
-            ArchiveExporter exporter = new ArchiveExporter(archive);
             ByteString.Output output = ByteString.newOutput();
-            exporter.export(FINALIZED_ROUND, exporter.findLastEventHeight(FINALIZED_ROUND), output);
+            new ArchiveExporter(archive, FINALIZED_ROUND, IndexedHeights.NONE).exportAsHome(output);
 
             assertThat(output.toByteString()).isEqualTo(FILE);
-            assertThat(exporter.findLastEventHeight(ABORTED_ROUND)).isZero();
+            assertThat(new ArchiveExporter(archive, ABORTED_ROUND, IndexedHeights.NONE).exportAsHome(output))
+                    .isFalse();
         }
     }
 

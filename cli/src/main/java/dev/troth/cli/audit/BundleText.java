@@ -32,9 +32,10 @@ final class BundleText {
                 + "); later declines and notices may be missing";
     }
 
-    static void printExplanation(VerifiedRound round, RoundExplanation explanation, PrintWriter out) {
+    static void printExplanation(CheckedBundle bundle, RoundExplanation explanation, PrintWriter out) {
         RoundTerms terms = explanation.getTerms();
-        out.println(summarize(round));
+        out.println(bundle.summary());
+        bundle.remarks().forEach(out::println);
         out.println("target " + Quantities.formatPower(terms.getTargetKw()) + ", " + Text.formatTerms(terms));
         if (explanation.hasRemainingKw()) {
             out.println("remaining " + Quantities.formatPower(explanation.getRemainingKw()));
@@ -47,7 +48,13 @@ final class BundleText {
                             : ", unconfirmed: " + String.join(", ", explanation.getUnconfirmedOrganizationsList())));
         }
 
-        Table timeline = new Table("EVENT", "TIME", "HEIGHT", "KEY EPOCH", "ORGANIZATION", "DESCRIPTION");
+        Table timeline = new Table(
+                explanation.getParticipantId().isEmpty() ? "EVENT" : "MESSAGE",
+                "TIME",
+                "HEIGHT",
+                "KEY EPOCH",
+                "ORGANIZATION",
+                "DESCRIPTION");
         for (TimelineEntry entry : explanation.getTimelineList()) {
             timeline.addRow(
                     entry.getSequence(),

@@ -1,9 +1,6 @@
 package dev.troth.cli.audit;
 
-import dev.troth.audit.bundle.BundleVerifier;
-import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.explain.ExplanationCsv;
-import dev.troth.audit.explain.RoundExplainer;
 import dev.troth.cli.common.FederationOptions;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.RoundExplanation;
@@ -41,13 +38,14 @@ final class ExplainCommand extends VerifyingCommand {
 
     @Override
     void execute() throws VerificationException, IOException {
-        VerifiedRound round = BundleVerifier.verify(federation.readFederation(), AuditFiles.readFile(file));
-        RoundExplanation explanation = RoundExplainer.explain(round);
+        CheckedBundle bundle = CheckedBundle.verify(federation.readFederation(), AuditFiles.readFile(file));
+        RoundExplanation explanation = bundle.explainer().get();
         switch (format) {
-            case TEXT -> BundleText.printExplanation(round, explanation, getOut());
+            case TEXT -> BundleText.printExplanation(bundle, explanation, getOut());
             case JSON -> getOut().println(Json.printPretty(explanation));
             case CSV -> ExplanationCsv.writePledges(explanation, getOut());
             case TIMELINE_CSV -> ExplanationCsv.writeTimeline(explanation, getOut());
         }
+        bundle.requireAgreement();
     }
 }

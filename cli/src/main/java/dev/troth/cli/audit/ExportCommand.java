@@ -1,13 +1,15 @@
 package dev.troth.cli.audit;
 
 import com.google.protobuf.ByteString;
-import dev.troth.audit.bundle.ArchiveExporter;
-import dev.troth.audit.bundle.BundleVerifier;
-import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.audit.bundle.BundleFormat;
+import dev.troth.audit.export.ArchiveExporter;
+import dev.troth.audit.export.IndexedHeights;
+import dev.troth.audit.history.HistoryQueries;
 import dev.troth.cli.common.ConnectionOptions;
 import dev.troth.cli.common.Reference;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
@@ -17,6 +19,7 @@ import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,9 +43,22 @@ final class ExportCommand extends VerifyingCommand {
     @Option(
             names = "--archive",
             paramLabel = "DIRECTORY",
-            description = "Read this archive of the home, and contact no replica.")
+            description = "Read this archive of a replica or a backup, and contact no replica.")
     @Nullable
     Path archiveDirectory;
+
+    @Option(
+            names = "--participant",
+            description =
+                    "Export what the owner of --archive, or --organization in --dir, exchanged with the round's home.")
+    boolean participant;
+
+    @Option(
+            names = "--index",
+            paramLabel = "FILE",
+            description = "The archive's `troth history` index, which replaces a search through the blocks.")
+    @Nullable
+    Path indexFile;
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -51,15 +67,23 @@ final class ExportCommand extends VerifyingCommand {
     void execute() throws VerificationException, IOException {
         String roundId = round.toId(connection.getOrganizationId(round.organizationId()));
         String homeId = Identifiers.getOrganizationId(roundId);
-        Path directory = archiveDirectory != null ? archiveDirectory : findArchiveOfStoppedHome(homeId);
+        Path directory = archiveDirectory;
+        if (directory == null) {
+            directory = participant ? getParticipantArchive() : findArchiveOfStoppedHome(homeId);
+        }
         ByteString bundle = directory != null ? readFromArchive(roundId, directory) : fetchFromHome(roundId, homeId);
 
-        VerifiedRound verified = BundleVerifier.verify(connection.readFederation(), bundle);
+        CheckedBundle verified = CheckedBundle.verify(connection.readFederation(), bundle);
+        if (BundleFormat.isParticipantBundle(bundle) && !participant) {
+            throw new VerificationException("the home sent a participant's bundle");
+        }
         if (!verified.roundId().equals(roundId)) {
             throw new VerificationException("the bundle is of round " + verified.roundId() + ", not of " + roundId);
         }
         AuditFiles.writeFile(outputFile, bundle);
-        getOut().println("wrote " + outputFile + " (" + bundle.size() + " bytes): " + BundleText.summarize(verified));
+        getOut().println("wrote " + outputFile + " (" + bundle.size() + " bytes): " + verified.summary());
+        // The file is kept, because certified messages that disagree are evidence.
+        verified.requireAgreement();
         if (!verified.isSettled()) {
             getErr().println(
                             "troth: the round is not settled, so `troth audit verify` accepts this bundle only with --allow-unsettled");
@@ -84,16 +108,38 @@ final class ExportCommand extends VerifyingCommand {
         }
     }
 
-    private static ByteString readFromArchive(String roundId, Path directory) throws IOException {
-        ArchiveExporter exporter = new ArchiveExporter(AuditFiles.openArchive(directory));
+    private Path getParticipantArchive() {
+        return Optional.ofNullable(connection.openCluster())
+                .flatMap(cluster -> AuditFiles.findArchive(cluster.getOrganization(connection.getOrganizationId(null))))
+                .orElseThrow(() -> InputErrors.create(
+                        "--participant needs --archive; `troth backup create` copies one from a running organization"));
+    }
+
+    private IndexedHeights readIndex(String roundId, BlockArchive archive) throws IOException, VerificationException {
+        if (indexFile == null) {
+            return IndexedHeights.NONE;
+        }
+        try (var queries = new HistoryQueries(indexFile.toRealPath())) {
+            queries.getLog().requirePrefixOf(archive::read, archive.getHeight());
+            return queries.findHeights(roundId);
+        }
+    }
+
+    private ByteString readFromArchive(String roundId, Path directory) throws IOException, VerificationException {
+        BlockArchive archive = AuditFiles.openArchive(directory);
         ByteString.Output bundle = ByteString.newOutput();
         try {
-            long lastEventHeight = exporter.findLastEventHeight(roundId);
-            if (lastEventHeight == 0) {
+            var exporter = new ArchiveExporter(archive, roundId, readIndex(roundId, archive));
+            if (participant == exporter.getOrganizationId().equals(Identifiers.getOrganizationId(roundId))) {
                 throw InputErrors.create(
-                        directory + " has no round " + roundId + "; only the archive of a round's home has its log");
+                        participant
+                                ? directory + " is the archive of the round's home; omit --participant"
+                                : directory + " has no round " + roundId
+                                        + "; only the archive of a round's home has its log, and any other needs --participant");
             }
-            exporter.export(roundId, lastEventHeight, bundle);
+            if (!(participant ? exporter.exportAsParticipant(bundle) : exporter.exportAsHome(bundle))) {
+                throw InputErrors.create(directory + " has no round " + roundId);
+            }
         } catch (CorruptBlockException e) {
             throw InputErrors.create(
                     directory + ": " + e.getMessage() + "; give another replica's archive with --archive");

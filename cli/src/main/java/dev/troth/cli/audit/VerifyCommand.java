@@ -2,8 +2,6 @@ package dev.troth.cli.audit;
 
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleFormat;
-import dev.troth.audit.bundle.BundleVerifier;
-import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.explain.EventDescriptions;
 import dev.troth.audit.receipt.ReceiptFiles;
 import dev.troth.cli.common.FederationOptions;
@@ -39,7 +37,7 @@ final class VerifyCommand extends VerifyingCommand {
     void execute() throws VerificationException {
         Federation trusted = federation.readFederation();
         ByteString content = AuditFiles.readFile(file);
-        if (BundleFormat.isBundle(content)) {
+        if (BundleFormat.isBundle(content) || BundleFormat.isParticipantBundle(content)) {
             verifyBundle(trusted, content);
         } else {
             VerifiedMessage message = ReceiptFiles.verify(trusted, content.toByteArray());
@@ -49,13 +47,14 @@ final class VerifyCommand extends VerifyingCommand {
     }
 
     private void verifyBundle(Federation trusted, ByteString content) throws VerificationException {
-        VerifiedRound round = BundleVerifier.verify(trusted, content);
-        if (!round.isSettled() && !allowUnsettled) {
-            throw new VerificationException("the log of " + round.roundId() + " ends at event "
-                    + round.events().size()
-                    + ", before the round is settled: later events were removed, or the export was early."
+        CheckedBundle bundle = CheckedBundle.verify(trusted, content);
+        bundle.requireAgreement();
+        if (!bundle.isSettled() && !allowUnsettled) {
+            throw new VerificationException("the bundle of " + bundle.roundId()
+                    + " ends before the round is settled: later events were removed, or the export was early."
                     + " Export it again, or accept the events so far with --allow-unsettled");
         }
-        getOut().println("VALID: " + BundleText.summarize(round));
+        getOut().println("VALID: " + bundle.summary());
+        bundle.remarks().forEach(getOut()::println);
     }
 }

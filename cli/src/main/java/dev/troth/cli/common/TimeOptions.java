@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
@@ -19,6 +20,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Resolves time arguments to instants. The host's own time zone is never used: it may not be the grid's. */
 public final class TimeOptions {
+    private static final Pattern MONTH = Pattern.compile("\\d{4}-(0[1-9]|1[0-2])");
     private static final Pattern LOCAL_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d[T ])?\\d\\d:\\d\\d(:\\d\\d)?");
 
     @Option(
@@ -96,6 +98,21 @@ public final class TimeOptions {
         return Window.newBuilder()
                 .setStartMillis(startMillis)
                 .setEndMillis(endMillis)
+                .build();
+    }
+
+    public Window resolveMonth(String option, String text) {
+        if (!MONTH.matcher(text).matches()) {
+            throw InputErrors.createMismatch(option, "a month, such as 2027-03", text);
+        }
+        if (zone == null) {
+            throw InputErrors.create(option + " needs --time-zone, such as Europe/Paris or UTC");
+        }
+        LocalDate firstDay = YearMonth.parse(text).atDay(1);
+        return Window.newBuilder()
+                .setStartMillis(firstDay.atStartOfDay(zone).toInstant().toEpochMilli())
+                .setEndMillis(
+                        firstDay.plusMonths(1).atStartOfDay(zone).toInstant().toEpochMilli())
                 .build();
     }
 

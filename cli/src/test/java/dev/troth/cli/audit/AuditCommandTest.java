@@ -43,6 +43,21 @@ class AuditCommandTest {
     }
 
     @Test
+    void exportsVerifiesAndExplainsWithoutTheHome() {
+        Path output = directory.resolve("part.bundle");
+        assertThat(run("export", "a:evening-peak", "--participant", "--archive", getArchive("b"), "--output", output)
+                        .exitStatus())
+                .isZero();
+
+        assertThat(run("verify", output).out())
+                .startsWith("VALID: round a:evening-peak finalized with 110 kW at participant b")
+                .contains("not proven");
+        assertThat(run("explain", output, "--format", "csv").out())
+                .contains("b:second")
+                .doesNotContain("1970");
+    }
+
+    @Test
     void keepsTheExistingBundleIfAWriteFails() throws Exception {
         Path output = Files.copy(BUNDLE, directory.resolve("round.bundle"));
         // The first two options keep the JVM from writing files of its own.

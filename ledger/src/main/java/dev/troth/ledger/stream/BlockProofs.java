@@ -41,19 +41,9 @@ public final class BlockProofs {
     /** The batches that were asked for, by sender and first sequence number. */
     private final Map<String, NavigableMap<Long, ProvenBatch>> provenBatches = new HashMap<>();
 
-    private BlockProofs(
-            List<HashedSlice> accepted,
-            StreamHeads heads,
-            @Nullable HashedBatch ownBatch,
-            Certificate certificate,
-            Function<String, List<Certificate>> keyHistoryOfOrganization) {
+    private BlockProofs(List<HashedSlice> accepted, Function<String, List<Certificate>> keyHistoryOfOrganization) {
         this.slices = new ArrayList<>(accepted);
         this.keyHistoryOfOrganization = keyHistoryOfOrganization;
-        String ownId = Certificates.getTrustedHeader(certificate).getOrganizationId();
-        if (heads.findBatch(ownId) >= 0) {
-            Slice slice = Slices.build(ownId, List.of(), ownId, heads, certificate, getKeyHistory(certificate));
-            slices.add(new HashedSlice(slice, ownBatch == null ? null : List.of(ownBatch)));
-        }
     }
 
     /**
@@ -67,7 +57,9 @@ public final class BlockProofs {
             Outbox.Extension outgoing,
             Certificate certificate,
             Function<String, List<Certificate>> keyHistoryOfOrganization) {
-        return new BlockProofs(accepted, outgoing.getHeads(), outgoing.ownBatch, certificate, keyHistoryOfOrganization);
+        BlockProofs proofs = new BlockProofs(accepted, keyHistoryOfOrganization);
+        proofs.addSentBatch(getSignerId(certificate), outgoing.getHeads(), outgoing.ownBatch, certificate);
+        return proofs;
     }
 
     /** Hashes only the slices that receipts are asked of. */
@@ -76,12 +68,21 @@ public final class BlockProofs {
         List<HashedSlice> accepted = Slices.listAccepted(archived).stream()
                 .map(slice -> new HashedSlice(slice, null))
                 .toList();
-        return new BlockProofs(
-                accepted,
+        BlockProofs proofs = new BlockProofs(accepted, keyHistoryOfOrganization);
+        proofs.addSentBatch(
+                getSignerId(archived.getCertificate()),
                 new StreamHeads(archived.getOutgoingList()),
                 null,
-                archived.getCertificate(),
-                keyHistoryOfOrganization);
+                archived.getCertificate());
+        return proofs;
+    }
+
+    /** Proves the messages that the block sent to {@code receiver}, in place of those that it delivered. */
+    public static BlockProofs fromSentBatch(
+            ArchivedBlock archived, String receiver, Function<String, List<Certificate>> keyHistoryOfOrganization) {
+        BlockProofs proofs = new BlockProofs(List.of(), keyHistoryOfOrganization);
+        proofs.addSentBatch(receiver, new StreamHeads(archived.getOutgoingList()), null, archived.getCertificate());
+        return proofs;
     }
 
     public MessageProof getMessageProof(MessageLocation location) {
@@ -99,6 +100,19 @@ public final class BlockProofs {
                 .setMessage(batch.getMessageProof(location.getSequence()))
                 .setBatch(batch.proof())
                 .build();
+    }
+
+    private void addSentBatch(
+            String receiver, StreamHeads heads, @Nullable HashedBatch hashed, Certificate certificate) {
+        if (heads.findBatch(receiver) >= 0) {
+            Slice slice = Slices.build(
+                    getSignerId(certificate), List.of(), receiver, heads, certificate, getKeyHistory(certificate));
+            slices.add(new HashedSlice(slice, hashed == null ? null : List.of(hashed)));
+        }
+    }
+
+    private static String getSignerId(Certificate certificate) {
+        return Certificates.getTrustedHeader(certificate).getOrganizationId();
     }
 
     private synchronized ProvenBatch getBatch(MessageLocation location) {

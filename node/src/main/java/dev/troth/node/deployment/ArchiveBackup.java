@@ -4,8 +4,8 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.ChainVerifier;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.archive.HeightRange;
 import dev.troth.ledger.disk.LocalDisk;
@@ -285,9 +285,17 @@ public final class ArchiveBackup implements Closeable {
 
     /** Appends the next block after verifying its certificate, its content and its link to the previous block. */
     public void append(ArchivedBlock block) throws VerificationException {
-        lastHeaderHash = acceptBlock(
-                block, getHeight() + 1, lastHeaderHash == null ? readHeaderHash(getHeight()) : lastHeaderHash);
-        archive.append(block);
+        appendAll(List.of(block));
+    }
+
+    /** As {@link #append}, and small blocks share records. It appends none if one is invalid. */
+    public void appendAll(List<ArchivedBlock> blocks) throws VerificationException {
+        ByteString headerHash = lastHeaderHash == null ? readHeaderHash(getHeight()) : lastHeaderHash;
+        for (int index = 0; index < blocks.size(); index++) {
+            headerHash = acceptBlock(blocks.get(index), getHeight() + 1 + index, headerHash);
+        }
+        archive.appendAll(blocks);
+        lastHeaderHash = headerHash;
     }
 
     /** Makes the appended blocks durable, then records their height in the manifest. */
@@ -332,12 +340,7 @@ public final class ArchiveBackup implements Closeable {
     /** Verifies {@code block}, records the key epoch that it ends, and returns its header's hash. */
     private ByteString acceptBlock(ArchivedBlock block, long height, ByteString previousHash)
             throws VerificationException {
-        BlockHeader header = keys.verifyCertificate(block.getCertificate());
-        if (header.getHeight() != height || !header.getPreviousHash().equals(previousHash)) {
-            throw new VerificationException("the block at height=" + header.getHeight()
-                    + " does not follow the backup's block " + (height - 1));
-        }
-        ArchivedBlocks.verifyContent(block, header);
+        BlockHeader header = ChainVerifier.verifyBlock(keys, block, height, previousHash);
         extendKeyHistory(block.getCertificate(), header);
         return Hashes.hashHeader(block.getCertificate().getHeader());
     }

@@ -1,0 +1,164 @@
+package dev.troth.audit.explain;
+
+import com.google.common.collect.Iterables;
+import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
+import dev.troth.audit.participant.VerifiedParticipation;
+import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Event;
+import dev.troth.proto.Offer;
+import dev.troth.proto.OfferAnswered;
+import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundExplanation;
+import dev.troth.proto.StreamMessage;
+import dev.troth.proto.TimelineEntry;
+import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.json.Json;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** Explains a participant's bundle, with one timeline entry per message. */
+public final class ParticipationExplainer {
+    private final VerifiedParticipation participation;
+
+    private ParticipationExplainer(VerifiedParticipation participation) {
+        this.participation = participation;
+    }
+
+    /** If the two sides disagree, the result interprets nothing: it has no pledges, and shows each message as JSON. */
+    public static RoundExplanation explain(VerifiedParticipation participation) {
+        return new ParticipationExplainer(participation).buildExplanation();
+    }
+
+    /** Every sent message that has an event depends on received ones alone, so those come first. */
+    private RoundExplanation buildExplanation() {
+        List<CertifiedEvent> events = new ArrayList<>();
+        List<TimelineEntry.Builder> eventEntries = new ArrayList<>();
+        List<TimelineEntry.Builder> entries = new ArrayList<>();
+        for (VerifiedMessage verified : Iterables.concat(participation.received(), participation.sent())) {
+            BlockHeader header = verified.header();
+            StreamMessage message = verified.message();
+            TimelineEntry.Builder entry = TimelineEntry.newBuilder()
+                    .setSequence(verified.sequence())
+                    .setTimeMillis(header.getTimeMillis())
+                    .setHeight(header.getHeight())
+                    .setKeyEpoch(header.getKeyEpoch())
+                    .setRulesVersion(header.getRulesVersion())
+                    .setOrganizationId(verified.sender())
+                    .setKind(message.getKindCase().name().toLowerCase(Locale.ROOT))
+                    .setDescription(describeMessage(verified));
+            entries.add(entry);
+            RoundEvent event = toEvent(message);
+            if (participation.disagreements().isEmpty() && event.getKindCase() != RoundEvent.KindCase.KIND_NOT_SET) {
+                long timeMillis =
+                        message.hasPledgeAnswer() ? message.getPledgeAnswer().getTimeMillis() : header.getTimeMillis();
+                events.add(new CertifiedEvent(
+                        Event.newBuilder()
+                                .setTimeMillis(timeMillis)
+                                .setRound(event)
+                                .build(),
+                        header,
+                        header));
+                eventEntries.add(entry);
+            }
+        }
+        RoundExplanation.Builder explanation =
+                RoundExplainer.explainEvents(participation.roundId(), events, /* hasAllPledges= */ false);
+        // The first event's description would name the opener, which an announcement omits.
+        for (int index = 1; index < events.size(); index++) {
+            eventEntries
+                    .get(index)
+                    .setDescription(explanation.getTimeline(index).getDescription());
+        }
+        explanation.clearTimeline();
+        entries.stream()
+                .sorted(Comparator.comparingLong(TimelineEntry.Builder::getTimeMillis))
+                .forEach(explanation::addTimeline);
+        return explanation
+                .setTerms(participation
+                        .received()
+                        .getFirst()
+                        .message()
+                        .getAnnounce()
+                        .getTerms())
+                .setSettled(participation.isSettled())
+                .setParticipantId(participation.participantId())
+                .addAllDisagreements(participation.disagreements())
+                .addAllNotProven(VerifiedParticipation.NOT_PROVEN)
+                .build();
+    }
+
+    private static String describeMessage(VerifiedMessage verified) {
+        StreamMessage message = verified.message();
+        return switch (message.getKindCase()) {
+            case ANNOUNCE ->
+                "announced the round for " + message.getAnnounce().getTerms().getTargetKw() + " kW";
+            case OFFER ->
+                "sent "
+                        + EventDescriptions.describePledge(
+                                Identifiers.join(
+                                        verified.sender(), message.getOffer().getName()),
+                                message.getOffer().getTerms());
+            default -> Json.print(message);
+        };
+    }
+
+    /** Returns the home's event for {@code message}, as far as the message shows it. It has no kind if there is none. */
+    private RoundEvent toEvent(StreamMessage message) {
+        RoundEvent.Builder event = RoundEvent.newBuilder();
+        event.getCauseBuilder().setSender(participation.participantId());
+        switch (message.getKindCase()) {
+            case ANNOUNCE ->
+                event.getOpenedBuilder()
+                        .setTerms(message.getAnnounce().getTerms())
+                        .setRulesVersion(message.getAnnounce().getRulesVersion());
+            case GRANT_REQUESTS -> event.setGrantsRequested(message.getGrantRequests());
+            case GRANT_REPORTS -> event.setGrantsReported(message.getGrantReports());
+            case WARNING -> event.setWarningSent(message.getWarning());
+            case STANDBY_CALL -> event.setStandbyCalled(message.getStandbyCall());
+            case STANDBY_RELEASE -> event.setStandbyReleased(message.getStandbyRelease());
+            case STAND_DOWN -> event.setStoodDown(message.getStandDown());
+            case STAND_DOWN_CONFIRMED -> event.setStandDownConfirmed(message.getStandDownConfirmed());
+            case ACKNOWLEDGEMENT_TIMEOUT -> event.setAcknowledgementTimedOut(message.getAcknowledgementTimeout());
+            case DELIVERY_REPORT -> event.setDeliveryReported(message.getDeliveryReport());
+            case CONFIRMED -> event.setConfirmed(message.getConfirmed());
+            case PLEDGE_ANSWER -> event.setOfferAnswered(toOfferAnswered(message.getPledgeAnswer()));
+            case WITHDRAW_ANSWER -> event.setWithdrawAnswered(message.getWithdrawAnswer());
+            case PREPARE ->
+                event.getVotesRequestedBuilder()
+                        .addAllNumbers(message.getPrepare().getNumbersList());
+            case RELEASE_LOCKS ->
+                event.getLocksReleasedBuilder()
+                        .addAllNumbers(message.getReleaseLocks().getNumbersList());
+            case PRECOMMIT ->
+                event.getPrecommittedBuilder()
+                        .addAllNumbers(message.getPrecommit().getNumbersList());
+            case OUTCOME ->
+                event.getDecidedBuilder()
+                        .setSummary(message.getOutcome().getSummary())
+                        .setDispositions(message.getOutcome().getDispositions());
+            case ACTIVATE ->
+                event.getActivatedBuilder().addAllNumbers(message.getActivate().getNumbersList());
+            case NOTICE ->
+                event.getNoticeSentBuilder()
+                        .setRemainingKw(message.getNotice().getRemainingKw())
+                        .addAllLostNumbers(message.getNotice().getLostNumbersList());
+            case VOTES -> event.setVotesReceived(message.getVotes());
+            case RECALL -> event.setRecallReceived(message.getRecall());
+            case APPLIED -> event.setApplied(message.getApplied());
+            case EFFECT_REPORT -> event.setEffectReported(message.getEffectReport());
+            case ACTIVATED -> event.setActivationApplied(message.getActivated());
+            default -> {}
+        }
+        return event.build();
+    }
+
+    private static OfferAnswered.Builder toOfferAnswered(PledgeAnswer answer) {
+        OfferAnswered.Builder answered = OfferAnswered.newBuilder()
+                .setOffer(Offer.newBuilder().setName(answer.getName()).setTerms(answer.getTerms()));
+        return answer.hasRefusal() ? answered.setRefusal(answer.getRefusal()) : answered.setNumber(answer.getNumber());
+    }
+}

@@ -1,0 +1,115 @@
+package dev.troth.audit.participant;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.ledger.PackedBytes;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.stream.Batches;
+import dev.troth.ledger.stream.Slices;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.MessageBatch;
+import dev.troth.proto.MessageLocation;
+import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.Slice;
+import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Lists the messages that one block exchanged with the homes of other organizations' rounds. */
+public final class BlockMessages {
+    /** {@code location} has the sender and the sequence number. */
+    public record Entry(String roundId, MessageLocation location, StreamMessage message) {}
+
+    /** Two homes can use one round name, so only the kind tells whose round a message is about. */
+    enum Direction {
+        FROM_HOME,
+        TO_HOME,
+        NO_ROUND;
+
+        static Direction of(StreamMessage message) {
+            return switch (message.getKindCase()) {
+                case ANNOUNCE,
+                        CONFIRM,
+                        CONDITION_INPUTS,
+                        WARNING,
+                        CONDITIONAL_KW,
+                        GRANT_REQUESTS,
+                        STANDBY_CALL,
+                        STANDBY_RELEASE,
+                        STAND_DOWN,
+                        ACKNOWLEDGEMENT_TIMEOUT,
+                        PLEDGE_ANSWER,
+                        WITHDRAW_ANSWER,
+                        PREPARE,
+                        RELEASE_LOCKS,
+                        PRECOMMIT,
+                        OUTCOME,
+                        ACTIVATE,
+                        NOTICE -> FROM_HOME;
+                case OFFER,
+                        WITHDRAW,
+                        VOTES,
+                        RECALL,
+                        APPLIED,
+                        EFFECT_REPORT,
+                        ACTIVATED,
+                        CONFIRMED,
+                        GRANT_REPORTS,
+                        STAND_DOWN_CONFIRMED,
+                        DELIVERY_REPORT -> TO_HOME;
+                case CONTROL, PROBE, PROBE_ANSWER, KIND_NOT_SET -> NO_ROUND;
+            };
+        }
+    }
+
+    private final List<Entry> entries = new ArrayList<>();
+
+    private BlockMessages() {}
+
+    /** Returns the received messages, then the sent ones. A slice can repeat messages that an earlier one delivered. */
+    public static List<Entry> listEntries(ArchivedBlock block, Predicate<String> homeFilter) {
+        BlockMessages messages = new BlockMessages();
+        for (Slice slice : Slices.listAccepted(block)) {
+            if (homeFilter.test(slice.getSender())) {
+                long sequence = slice.getFirstSequence();
+                for (MessageBatch batch : slice.getBatchesList()) {
+                    messages.addBatch(slice.getSender(), slice.getSender(), sequence, batch);
+                    sequence += batch.getMessageSizesCount();
+                }
+            }
+        }
+        String ownId = Certificates.getTrustedHeader(block.getCertificate()).getOrganizationId();
+        for (OutgoingBatch sent : block.getOutgoingList()) {
+            if (!sent.getReceiver().equals(ownId) && homeFilter.test(sent.getReceiver())) {
+                messages.addBatch(sent.getReceiver(), ownId, sent.getFirstSequence(), sent.getBatch());
+            }
+        }
+        return messages.entries;
+    }
+
+    private void addBatch(String homeId, String sender, long firstSequence, MessageBatch batch) {
+        Direction direction = sender.equals(homeId) ? Direction.FROM_HOME : Direction.TO_HOME;
+        PackedBytes messages = Batches.getMessages(batch);
+        for (int index = 0; index < messages.size(); index++) {
+            StreamMessage message = parseMessage(messages.get(index));
+            if (Direction.of(message) == direction && Identifiers.isValidName(message.getRoundName())) {
+                MessageLocation location = MessageLocation.newBuilder()
+                        .setSender(sender)
+                        .setSequence(firstSequence + index)
+                        .build();
+                entries.add(new Entry(Identifiers.join(homeId, message.getRoundName()), location, message));
+            }
+        }
+    }
+
+    /** A faulty peer can certify malformed bytes, which belong to no round. */
+    private static StreamMessage parseMessage(ByteString bytes) {
+        try {
+            return StreamMessage.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException _) {
+            return StreamMessage.getDefaultInstance();
+        }
+    }
+}
