@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class NamedRounds {
     /** The first {@link Holders#MAX_NAMED_ROUNDS} rounds of one commitment. Immutable, so a capture shares it. */
     sealed interface Names {
-        /** @param committedKw of the whole commitment */
+        /** {@code committedKw} is that of the whole commitment. */
         List<RoundCommitment> listRounds(long committedKw);
     }
 
