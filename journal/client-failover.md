@@ -66,3 +66,13 @@ that attempt. The SDK reports it as retryable, not as a refusal. [definite-resul
 A measurement program that had the dependencies on its class path, but not the command's jar, printed its bearer token.
 Logback defaults to DEBUG without a configuration, and gRPC logs request headers at that level. The documented command for the
 example agent had the same class path. The command's jar, with its logging configuration, is now in the same directory.
+
+## Failover within 400 ms
+
+The Java SDK took 480 ms to leave a paused replica. The Python client waited out a long poll there: 16 s for an effect runner.
+
+| Option | Verdict |
+| --- | --- |
+| Hedge by comparing linearizable reads | Built in bf289fd: 183 to 213 ms at a paused follower, and it left a replica that was only 100 ms late. Under overload it resent three times as many pledges. It also bypassed the later fixes for slow links, so it was not ported |
+| Probe every 80 ms | In that prototype, it doubled the CPU that waiting agents cost |
+| **Keep 160 ms of silence, and halve the two steps that follow** | Chosen, in both clients. It costs nothing while probes are answered. A replica that is slow but answers is still not left |

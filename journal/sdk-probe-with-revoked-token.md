@@ -11,3 +11,5 @@ It now probes with the token of a call that waits at that replica. That costs no
 Status calls or invalid pledges at 10 Hz kept the client there for 3.1 to 5.5 s, until the replica answered `UNAVAILABLE`. No pledge failed.
 Only silence starts a probe, because a probe's answer queues behind other responses on a [slow link](sdk-slow-link-failover.md). I built no fix.
 `SlowLinkTest.staysAtAReplicaThatIsNotReadyWhileItAnswersAnotherCall` is the expected failure.
+
+A replica that answers other calls is now probed too, once in each failover timeout, and left if it is not ready while another is.

@@ -3,6 +3,7 @@
 import http.client
 import socket
 import ssl
+import threading
 import unittest
 from unittest import mock
 
@@ -17,6 +18,9 @@ class ReadinessTest(unittest.TestCase):
         self.silent_socket, _ = map(self.enterContext, socket.socketpair())
         self.readiness_statuses = {"a.test:1": 503, "b.test:1": 200}
         self.was_interrupted = False
+        self.running = threading.Event()
+        self.running.set()
+        self.addCleanup(self.running.set)
 
     def create_connection(self, address: str, **_: object) -> mock.Mock:
         """The replica a.test answers only probes."""
@@ -24,6 +28,8 @@ class ReadinessTest(unittest.TestCase):
 
         def get_response() -> mock.Mock:
             if connection.request.call_args.args[1] == "/health/ready":
+                if address == "a.test:1":
+                    self.running.wait()
                 return mock.Mock(status=self.readiness_statuses[address])
             if address == "a.test:1":
                 self.silent_socket.settimeout(60)
@@ -39,8 +45,13 @@ class ReadinessTest(unittest.TestCase):
         self.assertEqual(transport.send_request(Request("GET", "/v1/resources/r", "id"), deadline=1), {"id": "b"})
         self.assertTrue(self.was_interrupted)
 
+    def test_leaves_replica_that_pauses_during_a_request(self) -> None:
+        self.readiness_statuses["a.test:1"] = 200
+        self.running.clear()
+        self.test_leaves_unready_replica_without_awaiting_its_response()
+
     def test_stays_if_replica_is_ready_or_no_other_is(self) -> None:
-        monitor = ReadinessMonitor(list(self.readiness_statuses), self.create_connection, 1)
+        monitor = ReadinessMonitor(list(self.readiness_statuses), self.create_connection, 3600)
         for status in (200, 404, 503):
             self.readiness_statuses = dict.fromkeys(self.readiness_statuses, status)
             finished = mock.Mock(wait=mock.Mock(side_effect=[False, False, True]))

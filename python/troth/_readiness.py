@@ -1,20 +1,21 @@
-"""Detection of a replica that accepts a request but is cut off from its group."""
+"""Detection of a replica that accepts a request but is paused, or cut off from its group."""
 
 import http.client
 import socket
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, wait
 from contextlib import closing, contextmanager, suppress
 
 # In units of `failover_timeout`. The first probe follows one interval, so a prompt response needs none.
-_PROBE_INTERVAL, _PROBE_DURATION = 0.2, 3.0
+_PROBE_INTERVAL, _PROBE_TIMEOUT = 0.16, 0.08
 
 ConnectionFactory = Callable[[str], http.client.HTTPSConnection]
 
 
 class ReadinessMonitor:
-    """Interrupts a request once its replica reports that it is not ready, and another replica that it is."""
+    """Interrupts a request once its replica is silent or not ready, and another replica is ready."""
 
     def __init__(self, addresses: Sequence[str], create_connection: ConnectionFactory, failover_timeout: float) -> None:
         self._addresses = addresses
@@ -26,11 +27,12 @@ class ReadinessMonitor:
         lock, finished = threading.Lock(), threading.Event()
 
         def interrupt_if_cut_off() -> None:
-            if self.wait_until_cut_off(address, finished):
-                with lock, suppress(OSError):
-                    if not finished.is_set():
-                        # SSLSocket.shutdown would also discard the TLS state that the reading thread uses.
-                        socket.socket.shutdown(request_socket, socket.SHUT_RDWR)
+            with suppress(OSError, RuntimeError):
+                if self.wait_until_cut_off(address, finished):
+                    with lock:
+                        if not finished.is_set():
+                            # SSLSocket.shutdown would also discard the TLS state that the reading thread uses.
+                            socket.socket.shutdown(request_socket, socket.SHUT_RDWR)
 
         if len(self._addresses) > 1:
             # Python 3.12 starts no thread during interpreter shutdown. The request then relies on its timeout.
@@ -43,18 +45,40 @@ class ReadinessMonitor:
                 finished.set()
 
     def wait_until_cut_off(self, address: str, finished: threading.Event) -> bool:
-        """Returns False if `finished` is set or the probes end first."""
-        deadline = time.monotonic() + _PROBE_DURATION * self._failover_timeout
+        """Returns False if `finished` is set first."""
         other_addresses = [other for other in self._addresses if other != address]
+        min_timeout = timeout = _PROBE_TIMEOUT * self._failover_timeout
         with closing(self._create_connection(address)) as connection:
-            while time.monotonic() < deadline and not finished.wait(_PROBE_INTERVAL * self._failover_timeout):
-                if _fetch_readiness_status(connection) == 503 and any(map(self._is_ready, other_addresses)):
+            while not finished.wait(_PROBE_INTERVAL * self._failover_timeout):
+                start_time = time.monotonic()
+                probe = _start_probe(connection)
+                wait([probe], timeout)
+                if not _has_passed(probe) and self._has_ready_alternative(other_addresses, probe, min_timeout):
                     return True
+                wait([probe])
+                if _has_passed(probe):
+                    timeout = max(min_timeout, 2 * (time.monotonic() - start_time))
         return False
 
-    def _is_ready(self, address: str) -> bool:
-        with closing(self._create_connection(address)) as connection:
-            return _fetch_readiness_status(connection) == 200
+    def _has_ready_alternative(self, addresses: Sequence[str], probe: Future[int | None], min_timeout: float) -> bool:
+        """`probe` gets as long again as the alternative took, so equally slow replicas cause no failover."""
+        for address in addresses:
+            start_time = time.monotonic()
+            with closing(self._create_connection(address)) as connection:
+                if _fetch_readiness_status(connection) == 200:
+                    wait([probe], max(min_timeout, time.monotonic() - start_time))
+                    return not _has_passed(probe)
+        return False
+
+
+def _start_probe(connection: http.client.HTTPSConnection) -> Future[int | None]:
+    probe: Future[int | None] = Future()
+    threading.Thread(target=lambda: probe.set_result(_fetch_readiness_status(connection)), daemon=True).start()
+    return probe
+
+
+def _has_passed(probe: Future[int | None]) -> bool:
+    return probe.done() and probe.result() not in (None, 503)
 
 
 def _fetch_readiness_status(connection: http.client.HTTPSConnection) -> int | None:

@@ -3,6 +3,7 @@ package dev.troth.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +36,8 @@ final class ReplicaPool implements AutoCloseable {
     private final AtomicReference<ReplicaChannel> current;
     private final Set<ReplicaChannel> channelsUnderCheck = ConcurrentHashMap.newKeySet();
     private final Set<ReplicaChannel> channelsUnderRecoveryCheck = ConcurrentHashMap.newKeySet();
+    private final Map<ReplicaChannel, Long> lastCheckNanosByChannel = new ConcurrentHashMap<>();
+
     /** The replicas that failed a probe and have not answered one since. */
     private final Set<ReplicaChannel> abandonedChannels = ConcurrentHashMap.newKeySet();
 
@@ -132,12 +135,18 @@ final class ReplicaPool implements AutoCloseable {
         if (closed) {
             return;
         }
-        scheduler.runLater(this::checkSilentReplicas, CHECK_INTERVAL);
+        Duration delay = SilenceCheck.getTimeUntilSilence(getCurrent(), failoverTimeout);
+        scheduler.runLater(
+                this::checkSilentReplicas,
+                delay.isPositive() && delay.compareTo(CHECK_INTERVAL) < 0 ? delay : CHECK_INTERVAL);
         long nowNanos = scheduler.getNanos();
         for (ReplicaChannel channel : channels) {
             long silenceNanos = nowNanos - channel.getLastProgressNanos();
             if (channel.hasOpenCalls()) {
-                if (silenceNanos > failoverTimeout.toNanos() / 3 && channelsUnderCheck.add(channel)) {
+                long uncheckedNanos = nowNanos - lastCheckNanosByChannel.computeIfAbsent(channel, ignored -> nowNanos);
+                if ((SilenceCheck.isSilent(channel, failoverTimeout) || uncheckedNanos > failoverTimeout.toNanos())
+                        && channelsUnderCheck.add(channel)) {
+                    lastCheckNanosByChannel.put(channel, nowNanos);
                     checkReplica(channel);
                 }
             } else if (silenceNanos > STANDBY_IDLE_TIMEOUT.toNanos()

@@ -6,7 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Determines whether a silent channel is slow, has a dead connection, or leads to a failed replica.
+ * Determines whether a silent channel is slow, has a dead connection, or leads to a failed replica. A channel that
+ * is not silent is left only if its replica reports that it is not ready.
  *
  * <p>A probe on the channel itself queues behind its uploads. If that probe is late, every replica is probed on a new
  * connection, so that the suspect and its alternatives are compared under equal conditions. Polls run one at a time.
@@ -23,6 +24,7 @@ final class SilenceCheck implements AutoCloseable {
     private final String token;
     private final Duration failoverTimeout;
     private final int backoffFactor;
+    private final boolean isSilent;
     private final long startNanos;
     private final ReplicaProbe channelProbe;
     private List<ReplicaChannel> newChannels = List.of();
@@ -42,8 +44,17 @@ final class SilenceCheck implements AutoCloseable {
         this.token = token;
         this.failoverTimeout = failoverTimeout;
         this.backoffFactor = backoffFactor;
+        this.isSilent = isSilent(suspect, failoverTimeout);
         this.startNanos = suspect.getNanos();
         this.channelProbe = new ReplicaProbe(suspect, token);
+    }
+
+    static boolean isSilent(ReplicaChannel channel, Duration failoverTimeout) {
+        return !getTimeUntilSilence(channel, failoverTimeout).isPositive();
+    }
+
+    static Duration getTimeUntilSilence(ReplicaChannel channel, Duration failoverTimeout) {
+        return failoverTimeout.dividedBy(2).minusNanos(channel.getNanos() - channel.getLastProgressNanos());
     }
 
     /** Sends the probes that are due, and returns whether the check has ended. */
@@ -51,9 +62,14 @@ final class SilenceCheck implements AutoCloseable {
         channelProbe.sendRequestIfDue();
         if (channelProbe.isReady()) {
             suspect.recordProbeLatency(channelProbe.getLatency());
-        }
-        if (suspect.hasRespondedSince(startNanos)) {
             return true;
+        }
+        if (isSilent && suspect.hasRespondedSince(startNanos)) {
+            return true;
+        }
+        if (!isSilent && !channelProbe.hasFailed()) {
+            // Silence ends this check, so that the pool starts one with timeouts.
+            return isSilent(suspect, failoverTimeout);
         }
         Duration elapsed = Duration.ofNanos(suspect.getNanos() - startNanos);
         if (newProbes.isEmpty()) {
@@ -107,7 +123,7 @@ final class SilenceCheck implements AutoCloseable {
     }
 
     private Duration getProbeTimeout(Duration expectedLatency) {
-        return Collections.max(List.of(failoverTimeout.dividedBy(3), expectedLatency.multipliedBy(2)));
+        return Collections.max(List.of(failoverTimeout.dividedBy(4), expectedLatency.multipliedBy(2)));
     }
 
     private Duration getStallTimeout() {

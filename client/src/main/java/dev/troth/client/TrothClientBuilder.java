@@ -30,7 +30,7 @@ public final class TrothClientBuilder {
     private boolean checksMembership = true;
     private Scheduler scheduler = Scheduler.SYSTEM;
     private Duration timeout = Duration.ofSeconds(30);
-    private Duration failoverTimeout = Duration.ofMillis(480);
+    private Duration failoverTimeout = Duration.ofMillis(320);
 
     TrothClientBuilder() {}
 
@@ -111,7 +111,7 @@ public final class TrothClientBuilder {
     }
 
     /**
-     * Sets how long a replica may be silent before its calls move to another. Default: 480 ms. The client extends it
+     * Sets how long a replica may be silent before its calls move to another. Default: 320 ms. The client extends it
      * on a slow link.
      */
     public TrothClientBuilder setFailoverTimeout(Duration failoverTimeout) {

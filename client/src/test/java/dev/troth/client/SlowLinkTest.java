@@ -9,7 +9,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The client does not take a slow link for a failed replica. Time and connections are simulated. */
@@ -60,10 +59,8 @@ class SlowLinkTest {
         assertThat(second.receivedPledges).containsExactly(createPledge(1));
     }
 
-    /** Passes while the fault exists: only silence starts a probe. */
     @Test
-    @Tag("known-issue")
-    void staysAtAReplicaThatIsNotReadyWhileItAnswersAnotherCall() {
+    void leavesAReplicaThatIsNotReadyWhileItAnswersAnotherCall() {
         first.ready = false;
         first.pledgeDuration = Duration.ofSeconds(20);
         first.pagePartCount = 25;
@@ -74,7 +71,7 @@ class SlowLinkTest {
         }
 
         assertThat(first.receivedPledges).containsExactly(createPledge(1));
-        assertThat(second.receivedPledges).isEmpty();
+        assertThat(second.receivedPledges).containsExactly(createPledge(1));
     }
 
     @Test

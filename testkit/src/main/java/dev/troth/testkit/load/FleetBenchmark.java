@@ -211,7 +211,7 @@ public final class FleetBenchmark implements AutoCloseable {
     private Round fillRound(int window, int count, long extraMillis) {
         long openMillis = MIN_OPEN_MILLIS
                 + extraMillis
-                + Duration.ofNanos(2 * count * pledgeNanos).toMillis();
+                + Duration.ofNanos(2L * count * pledgeNanos).toMillis();
         Round round = openRound(window, System.currentTimeMillis() + openMillis);
         pledgeNanos = RequestPipeline.sendAll(
                                 count, MAX_OUTSTANDING_PLEDGES, device -> submitPledge(round.getId(), window, device))
