@@ -1,6 +1,7 @@
 package dev.troth.node.replica;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,12 +23,18 @@ final class CheckpointJitter {
         this.random = random;
     }
 
-    /** Returns a delay that leaves twice the estimated time for a checkpoint of {@code sourceCount} row sources. */
-    long drawDelayNanos(int sourceCount, long nowNanos) {
+    /**
+     * Returns a delay that leaves twice the estimated time for a checkpoint of {@code sourceCount} row sources,
+     * before the next checkpoint and before a common deadline. {@code untilDeadlineMillis} is negative if none is ahead.
+     */
+    long drawDelayNanos(int sourceCount, long nowNanos, long untilDeadlineMillis) {
         boolean isBacklog = nowNanos - lastArrivalNanos < PERIOD_NANOS;
         lastArrivalNanos = nowNanos;
         long writeNanos = nanosPerSource * sourceCount;
-        long maxDelayNanos = PERIOD_NANOS - 2 * writeNanos;
+        long availableNanos = untilDeadlineMillis < 0
+                ? PERIOD_NANOS
+                : Math.min(PERIOD_NANOS, TimeUnit.MILLISECONDS.toNanos(untilDeadlineMillis));
+        long maxDelayNanos = availableNanos - 2 * writeNanos;
         return isBacklog || writeNanos < MIN_WRITE_NANOS || maxDelayNanos <= 0 ? 0 : random.nextLong(maxDelayNanos);
     }
 

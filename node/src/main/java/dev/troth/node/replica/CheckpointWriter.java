@@ -67,19 +67,23 @@ final class CheckpointWriter {
     }
 
     /** Call it on the publish executor, after the history and the projections have taken the checkpoint's block. */
-    void write(Checkpoint checkpoint) {
+    void write(Checkpoint checkpoint, long commonDeadlineMillis) {
         List<RowSource> projectionChanges =
                 projections.stream().map(Projection::captureChanges).toList();
         pendingCount.incrementAndGet();
         stages.archive().execute(() -> {
             history.sync();
-            stages.checkpoint().execute(() -> scheduleWrite(new Write(checkpoint, projectionChanges)));
+            stages.checkpoint()
+                    .execute(() -> scheduleWrite(new Write(checkpoint, projectionChanges), commonDeadlineMillis));
         });
     }
 
-    private void scheduleWrite(Write write) {
+    private void scheduleWrite(Write write, long commonDeadlineMillis) {
         long height = write.checkpoint().getHeight();
-        long delayNanos = jitter.drawDelayNanos(write.checkpoint().getSourceCount(), environment.getMonotonicNanos());
+        long delayNanos = jitter.drawDelayNanos(
+                write.checkpoint().getSourceCount(),
+                environment.getMonotonicNanos(),
+                commonDeadlineMillis - environment.getWallMillis());
         runDelayedWrite(height);
         delayedWrite = write;
         if (delayNanos == 0) {

@@ -519,7 +519,7 @@ public final class Replica implements ReplicaService {
         Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
             stateTransfer.onCheckpointCertified(state, certificate);
-            checkpoints.write(checkpoint);
+            checkpoints.write(checkpoint, block.output().commonDeadlineMillis());
         }
         waiters.onPublished(block.height());
         readiness.onPublished(block.height());
