@@ -16,6 +16,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
@@ -29,9 +30,11 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -47,22 +50,44 @@ final class HttpSender implements PledgeSender {
 
     private static final int MAX_DEFERRED_FLUSH_COUNT = 256;
     private static final long RETRY_DELAY_MILLIS = 50;
-    /** Longer than the server holds a request before it answers PENDING. */
-    private static final long ATTEMPT_TIMEOUT_MILLIS = 7_000;
+    private static final PledgeResponse QUEUE_TIMEOUT = PledgeSender.toResponse(
+            ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, "the connection has no free stream"));
+
+    /**
+     * Limits on one pledge.
+     *
+     * @param queue for a stream of the connection
+     * @param attempt for an answer, after which the request is cancelled
+     * @param retry from the first attempt until the last one is scheduled
+     */
+    record Timeouts(Duration queue, Duration attempt, Duration retry) {
+        /** An attempt outlasts the time for which the server holds a request before it answers PENDING. */
+        static final Timeouts DEFAULT =
+                new Timeouts(ClusterClients.REQUEST_TIMEOUT, Duration.ofSeconds(7), ClusterClients.REQUEST_TIMEOUT);
+    }
 
     /** A connection belongs to the event loop that first asks for it, so each replica's requests start on their own. */
-    private record Target(URI url, Context context) {}
+    private record Target(URI url, Context context, AttemptQueue queue) {}
 
     private final List<List<Target>> targetsByOrganization;
     private final List<String> tokensByResource;
+    private final Timeouts timeouts;
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
     private final HttpClient client;
     private final LongAdder resendCount = new LongAdder();
 
     HttpSender(Cluster cluster, List<String> tokensByResource) {
+        this(cluster, tokensByResource, Timeouts.DEFAULT);
+    }
+
+    HttpSender(Cluster cluster, List<String> tokensByResource, Timeouts timeouts) {
+        this.timeouts = timeouts;
         this.targetsByOrganization = cluster.getOrganizations().stream()
                 .map(organization -> organization.getUrls().stream()
-                        .map(url -> new Target(URI.create(url), ((VertxInternal) vertx).createEventLoopContext()))
+                        .map(url -> new Target(
+                                URI.create(url),
+                                ((VertxInternal) vertx).createEventLoopContext(),
+                                new AttemptQueue(timeouts.queue())))
                         .toList())
                 .toList();
         this.tokensByResource = tokensByResource;
@@ -97,6 +122,21 @@ final class HttpSender implements PledgeSender {
                 .compose(call -> call.send()
                         .expecting(HttpResponseExpectation.SC_OK)
                         .compose(response -> response.handler(_ -> {}).end()))
+                .await();
+    }
+
+    /** Sends one PUT request, which must be refused with a status from 400 to 499. */
+    void putInvalidBody(String url, String token, Buffer body) {
+        RequestOptions options = new RequestOptions()
+                .setMethod(HttpMethod.PUT)
+                .setAbsoluteURI(url)
+                .putHeader("Authorization", "Bearer " + token);
+        client.request(options)
+                .compose(call -> Future.all(
+                        call.end(body),
+                        call.response()
+                                .expecting(HttpResponseExpectation.SC_CLIENT_ERRORS)
+                                .compose(HttpClientResponse::body)))
                 .await();
     }
 
@@ -141,31 +181,44 @@ final class HttpSender implements PledgeSender {
 
         void sendAttempt(int urlIndex) {
             Target target = targets.get(urlIndex % targets.size());
-            target.context().runOnContext(_ -> sendRequest(target.url(), urlIndex));
+            target.context()
+                    .runOnContext(_ -> target.queue()
+                            .addAttempt(
+                                    () -> sendRequest(target, urlIndex),
+                                    () -> handleResponse(QUEUE_TIMEOUT, urlIndex)));
         }
 
-        private void sendRequest(URI url, int urlIndex) {
+        private void sendRequest(Target target, int urlIndex) {
+            URI url = target.url();
             RequestOptions options = new RequestOptions()
                     .setMethod(HttpMethod.PUT)
                     .setHost(url.getHost())
                     .setPort(url.getPort())
                     .setURI("/v1/rounds/" + request.getRoundId() + "/pledges/" + request.getName())
-                    .setIdleTimeout(ATTEMPT_TIMEOUT_MILLIS)
+                    .setIdleTimeout(timeouts.attempt().toMillis())
                     .putHeader("Authorization", "Bearer " + token)
                     .putHeader("Content-Type", "application/json");
             client.request(options)
+                    .onSuccess(call -> target.queue()
+                            .setStreamLimit(
+                                    ((Http2Settings) call.connection().remoteSettings()).getMaxConcurrentStreams()))
                     .compose(call -> call.send(Buffer.buffer(Json.printUtf8(request.getTerms())))
                             .compose(HttpSender::readResponse))
+                    // A request that races with the close of its connection would never complete.
+                    .timeout(2 * timeouts.attempt().toMillis(), TimeUnit.MILLISECONDS)
                     .otherwise(failure -> PledgeSender.toResponse(
                             ApiErrors.create(ErrorCode.ERROR_CODE_UNAVAILABLE, failure.toString())))
-                    .onSuccess(response -> handleResponse(response, urlIndex));
+                    .onSuccess(response -> {
+                        target.queue().finishAttempt();
+                        handleResponse(response, urlIndex);
+                    });
         }
 
         private void handleResponse(PledgeResponse response, int urlIndex) {
             ApiError error = response.error();
             boolean unknown =
                     error == null ? response.status() == PledgeStatus.PLEDGE_STATUS_PENDING : error.getRetryable();
-            if (unknown && System.nanoTime() - startNanos < ClusterClients.REQUEST_TIMEOUT.toNanos()) {
+            if (unknown && System.nanoTime() - startNanos < timeouts.retry().toNanos()) {
                 resendCount.increment();
                 vertx.setTimer(RETRY_DELAY_MILLIS, _ -> sendAttempt(urlIndex + 1));
             } else {

@@ -40,6 +40,9 @@ final class PathFixture implements AutoCloseable {
     private final StreamSender stream;
 
     PathFixture(Cluster cluster) {
+        if (cluster.getOrganizations().size() < 2) {
+            throw new IllegalArgumentException(cluster.getDirectory() + " has 1 organization, and this needs 2");
+        }
         clients = new ClusterClients(cluster, CONNECTION_COUNT);
         http = new HttpSender(cluster, listTokens());
         stream = new StreamSender(clients);
@@ -115,14 +118,7 @@ final class PathFixture implements AutoCloseable {
 
     /** The future fails unless the pledge is accepted. */
     static CompletableFuture<PledgeResponse> submit(PledgeSender sender, String roundId, String resourceId, int index) {
-        SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
-                .setRoundId(roundId)
-                .setName(getPledgeName(roundId, index))
-                .setTerms(PledgeTerms.newBuilder()
-                        .setResource(resourceId)
-                        .setKw(1)
-                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(1)))
-                .build();
+        SubmitPledgeRequest request = createPledge(roundId, resourceId, index);
         return sender.submit(PARTICIPANT, index % CONNECTION_COUNT, request).thenApply(response -> {
             if (!response.isAccepted()) {
                 throw new IllegalStateException(
@@ -130,6 +126,17 @@ final class PathFixture implements AutoCloseable {
             }
             return response;
         });
+    }
+
+    static SubmitPledgeRequest createPledge(String roundId, String resourceId, int index) {
+        return SubmitPledgeRequest.newBuilder()
+                .setRoundId(roundId)
+                .setName(getPledgeName(roundId, index))
+                .setTerms(PledgeTerms.newBuilder()
+                        .setResource(resourceId)
+                        .setKw(1)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(1)))
+                .build();
     }
 
     static String getPledgeName(String roundId, int index) {

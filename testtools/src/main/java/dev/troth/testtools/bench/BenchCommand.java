@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             AlignedCommand.class,
             GridlockCommand.class,
             FailoverCommand.class,
+            OverloadCommand.class,
             PathsCommand.class,
             FleetCommand.class,
             RecoveryCommand.class,
