@@ -25,6 +25,10 @@ public abstract class Actor {
     /** The first checkpoint that captured this instance as retired. */
     long retiredHeight = Long.MAX_VALUE;
 
+    // False only if the last checkpoint lacks the row.
+    boolean mayHaveLiveRow;
+    private boolean mayHaveRetiredRow;
+
     // Maintained by TimerQueue.
     long timerMillis = TimerQueue.NEVER;
 
@@ -33,6 +37,9 @@ public abstract class Actor {
         this.lastSequence = log.getSequence();
 
         this.lastHeight = log.getHeight();
+        // An actor that can retire logs an event before its first checkpoint.
+        mayHaveLiveRow = lastSequence > 0;
+        mayHaveRetiredRow = lastSequence > 0;
     }
 
     public final String getId() {
@@ -59,6 +66,16 @@ public abstract class Actor {
     /** Drops the large immutable parts of the state from the heap. The store must have the actor's rows as retired. */
     protected void releaseStoredBytes() {}
 
+    /** Returns the block time until which inputs will probably need this actor although it has retired, or 0. */
+    protected long getExpectedUseEndMillis() {
+        return 0;
+    }
+
+    /** Returns the estimated heap size of a retired actor that has a {@link #getExpectedUseEndMillis}. */
+    protected long estimateRetiredBytes() {
+        return 0;
+    }
+
     /** Adds immutable captures of the rows that changed since the previous call. */
     public abstract void captureChanges(List<RowSource> sources);
 
@@ -70,12 +87,19 @@ public abstract class Actor {
     protected final RowSource captureRow(
             Function<LogHead, MessageLite> rowFactory, boolean isLazy, Table liveTable, Table retiredTable) {
         LogHead log = captureLogHead();
-        if (!isRetired()) {
-            return output -> output.accept(liveTable.createRow(() -> rowFactory.apply(log), isLazy, id));
+        boolean isNewLiveKey = !mayHaveLiveRow;
+        mayHaveLiveRow = !isRetired();
+        if (mayHaveLiveRow) {
+            return output -> output.accept(
+                    liveTable.createRow(() -> rowFactory.apply(log), isLazy, id).withNewKey(isNewLiveKey));
         }
+        boolean isNewRetiredKey = !mayHaveRetiredRow;
+        mayHaveRetiredRow = true;
         return output -> {
-            output.accept(liveTable.encodeDeletion(id));
-            output.accept(retiredTable.createRow(() -> rowFactory.apply(log), isLazy, id));
+            output.accept(liveTable.encodeDeletion(id).withNewKey(isNewLiveKey));
+            output.accept(retiredTable
+                    .createRow(() -> rowFactory.apply(log), isLazy, id)
+                    .withNewKey(isNewRetiredKey));
         };
     }
 }

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The actors of one kind. Memory holds the live ones, and the retired ones that the store may still lack; the rest are
- * read on demand. Callers cannot observe the difference, so a replica behaves the same whenever it last restarted.
+ * The actors of one kind. Memory holds the live ones, and the retired ones that the store may still lack or that are
+ * {@linkplain RetainedActors retained}; the rest are read on demand. Callers cannot observe the difference, so a replica behaves the same whenever it last restarted.
  */
 public final class ActorTable<T extends Actor> {
     private static final int MIN_SLOTS_PER_ACTOR = 8;
@@ -25,6 +25,7 @@ public final class ActorTable<T extends Actor> {
     private final Map<String, T> resident = new HashMap<>();
     private final List<T> changed = new ArrayList<>();
     private final Set<T> evictionCandidates = new LinkedHashSet<>();
+    private final RetainedActors<T> retained = new RetainedActors<>();
 
     /**
      * A direct-mapped cache of {@link #resident}, whose length is a power of two. A lookup in the map is a chain of five
@@ -128,6 +129,7 @@ public final class ActorTable<T extends Actor> {
             actor.changed = false;
             actor.capturedHeight = height;
             actor.captureChanges(sources);
+            retained.removeActor(actor);
             if (actor.isRetired()) {
                 actor.retiredHeight = Math.min(actor.retiredHeight, height);
                 evictionCandidates.add(actor);
@@ -136,12 +138,16 @@ public final class ActorTable<T extends Actor> {
         changed.clear();
     }
 
-    public void evictStored(long storedHeight) {
+    /** @param maxRetainedBytes the heap that stored actors may keep while they are likely to be used after {@code nowMillis} */
+    public void evictStored(long storedHeight, long nowMillis, long maxRetainedBytes) {
+        retained.releaseActors(nowMillis, maxRetainedBytes, evictionCandidates::add);
         for (Iterator<T> candidates = evictionCandidates.iterator(); candidates.hasNext(); ) {
             T actor = candidates.next();
             if (actor.isRetired() && !actor.changed && actor.capturedHeight <= storedHeight) {
-                resident.remove(actor.getId());
-                slots[getSlotIndex(actor.getId())] = null;
+                if (!retained.tryAddActor(actor, nowMillis, maxRetainedBytes)) {
+                    resident.remove(actor.getId());
+                    slots[getSlotIndex(actor.getId())] = null;
+                }
                 candidates.remove();
                 continue;
             }
@@ -158,6 +164,7 @@ public final class ActorTable<T extends Actor> {
     private @Nullable T loadRetired(String id) {
         T actor = retiredLoader.apply(id);
         if (actor != null) {
+            actor.mayHaveLiveRow = false;
             actor.releaseStoredBytes();
         }
         return actor;

@@ -1,16 +1,16 @@
 package dev.troth.core.actor;
 
 import dev.troth.core.state.Table;
+import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.RoundTimerRow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,9 @@ public final class StoredTimers {
 
     private long unsortedDueMillis = TimerQueue.NEVER;
     private final Map<String, Timer> timersByRound = new HashMap<>();
-    private final Set<String> changedRoundIds = new LinkedHashSet<>();
+
+    /** For each round whose timer has changed since the last checkpoint, whether that checkpoint lacks its row. */
+    private final Map<String, Boolean> changes = new LinkedHashMap<>();
 
     public StoredTimers(Table table) {
         this.table = table;
@@ -50,7 +52,7 @@ public final class StoredTimers {
     public void addTimer(Timer timer) {
         if (!timersByRound.containsKey(timer.roundId())) {
             putTimer(timer);
-            changedRoundIds.add(timer.roundId());
+            changes.putIfAbsent(timer.roundId(), true);
         }
     }
 
@@ -59,7 +61,7 @@ public final class StoredTimers {
         if (timer != null) {
             sortTimers();
             timers.remove(timer);
-            changedRoundIds.add(roundId);
+            changes.putIfAbsent(roundId, false);
         }
     }
 
@@ -89,20 +91,24 @@ public final class StoredTimers {
     }
 
     public void captureChanges(List<RowSource> sources) {
-        for (String roundId : changedRoundIds) {
+        changes.forEach((roundId, isNewKey) -> {
             Timer timer = timersByRound.get(roundId);
-            sources.add(output -> output.accept(
-                    timer == null
-                            ? table.encodeDeletion(roundId)
-                            : table.encodeRow(
-                                    RoundTimerRow.newBuilder()
-                                            .setRoundId(roundId)
-                                            .setDueMillis(timer.dueMillis())
-                                            .setStartMillis(timer.startMillis())
-                                            .build(),
-                                    roundId)));
+            sources.add(output -> output.accept(encodeTimer(roundId, timer).withNewKey(isNewKey)));
+        });
+        changes.clear();
+    }
+
+    private EncodedRow encodeTimer(String roundId, @Nullable Timer timer) {
+        if (timer == null) {
+            return table.encodeDeletion(roundId);
         }
-        changedRoundIds.clear();
+        return table.encodeRow(
+                RoundTimerRow.newBuilder()
+                        .setRoundId(roundId)
+                        .setDueMillis(timer.dueMillis())
+                        .setStartMillis(timer.startMillis())
+                        .build(),
+                roundId);
     }
 
     private void putTimer(Timer timer) {

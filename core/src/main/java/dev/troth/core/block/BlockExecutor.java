@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockExecutor {
     private final StateReader store;
+    private final long heapBudgetBytes;
     private @Nullable ChainState loadedChainState;
     private long loadedNextTimerMillis;
     private BlockVerifier verifier;
     private StateMachine machine;
     private BlockSealer sealer;
 
-    private BlockExecutor(StateReader store) {
+    private BlockExecutor(StateReader store, long heapBudgetBytes) {
         this.store = store;
+        this.heapBudgetBytes = heapBudgetBytes;
         loadCheckpoint();
     }
 
@@ -32,13 +34,19 @@ public final class BlockExecutor {
         loadedChainState = ChainRows.readChainState(store);
         verifier = new BlockVerifier(loadedChainState, store);
         machine = StateMachine.load(store);
+        machine.setHeapBudget(heapBudgetBytes);
         sealer = new BlockSealer(loadedChainState, store);
         loadedNextTimerMillis = machine.getNextTimerMillis();
     }
 
     /** Continues from the checkpoint in {@code store}. An empty store is the state before genesis. */
     public static BlockExecutor load(StateReader store) {
-        return new BlockExecutor(store);
+        return load(store, 0);
+    }
+
+    /** As above, with a {@linkplain StateMachine#setHeapBudget heap budget}. */
+    public static BlockExecutor load(StateReader store, long heapBudgetBytes) {
+        return new BlockExecutor(store, heapBudgetBytes);
     }
 
     public long getLoadedHeight() {

@@ -68,6 +68,8 @@ public final class Checkpoint {
         if (encoded == null) {
             List<EncodedRow> rows = collectRows();
             if (rules.has(Feature.LIVE_STATE_DIGEST)) {
+                // The chained digest of version 1 covers even the deletion of an absent row.
+                rows.removeIf(row -> row.isNewKey() && !row.isLazy() && row.value() == null);
                 addPackHeaders(rows);
             }
             EncodedRow sumRow = sumTracker.applyCheckpoint(height, rules, rows);

@@ -37,6 +37,10 @@ final class CheckpointEntries {
         return height;
     }
 
+    long getHeapBytes() {
+        return (long) keys.length + hashes.getArray().length + 2L * Integer.BYTES * keyOffsets.length;
+    }
+
     /** Requires that {@code key} is above the keys that were added before. */
     void addRow(byte[] key, EntryHashes rowHashes) {
         System.arraycopy(key, 0, keys, keyOffsets[rowCount], key.length);

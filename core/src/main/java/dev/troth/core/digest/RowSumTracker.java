@@ -11,6 +11,10 @@ final class RowSumTracker {
     /** Most rows that change did so in one of this many previous checkpoints, and need no read from the store. */
     private static final int MIN_RECENT_COUNT = 2;
 
+    // Older ones are kept within these limits, because a warning changes a round's rows 15 s after its outcome.
+    private static final int MAX_RECENT_COUNT = 10;
+    private static final long MAX_RECENT_BYTES = 32 << 20;
+
     private final StateReader store;
     private final RowSum sum;
 
@@ -32,13 +36,22 @@ final class RowSumTracker {
     /** @param rows with distinct keys in ascending order, and without packs */
     void applyRows(long height, long storedHeight, List<EncodedRow> rows) {
         // The store may advance during the reads below, but only by rows that `recent` has too.
-        while (recent.size() > MIN_RECENT_COUNT && recent.getLast().getHeight() <= storedHeight) {
+        while (recent.size() > MIN_RECENT_COUNT
+                && recent.getLast().getHeight() <= storedHeight
+                && (recent.size() > MAX_RECENT_COUNT
+                        || recent.stream()
+                                        .mapToLong(CheckpointEntries::getHeapBytes)
+                                        .sum()
+                                > MAX_RECENT_BYTES)) {
             recent.removeLast();
         }
         recent.forEach(CheckpointEntries::beginSearch);
         var written = new CheckpointEntries(height, rows);
         for (EncodedRow row : rows) {
-            loadPreviousHashes(row.key());
+            removed.clear();
+            if (!row.isNewKey()) {
+                loadPreviousHashes(row.key());
+            }
             sum.hashRow(row.key(), row.value(), added);
             sum.replaceEntries(removed, added);
             written.addRow(row.key(), added);
@@ -46,9 +59,8 @@ final class RowSumTracker {
         recent.addFirst(written);
     }
 
-    /** Sets {@link #removed} to the entries of the row before this checkpoint. */
+    /** Fills {@link #removed} with the entries of the row before this checkpoint. */
     private void loadPreviousHashes(byte[] key) {
-        removed.clear();
         for (CheckpointEntries checkpoint : recent) {
             if (checkpoint.copyHashes(key, removed)) {
                 return;

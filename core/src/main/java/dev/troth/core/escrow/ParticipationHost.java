@@ -244,8 +244,8 @@ public final class ParticipationHost {
         decided.captureChanges(height, sources);
     }
 
-    public void evictStored(long storedHeight) {
-        rounds.evictStored(storedHeight);
+    public void evictStored(long storedHeight, long maxRetainedBytes) {
+        rounds.evictStored(storedHeight, log.getTimeMillis(), maxRetainedBytes);
         decided.evictStored(storedHeight);
     }
 

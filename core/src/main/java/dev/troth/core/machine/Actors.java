@@ -84,9 +84,9 @@ final class Actors {
         escrow.captureChanges(height, sources);
     }
 
-    void evictStored(long storedHeight) {
-        rounds.getTable().evictStored(storedHeight);
-        participations.evictStored(storedHeight);
+    void evictStored(long storedHeight, long maxRetainedBytes) {
+        rounds.getTable().evictStored(storedHeight, log.getTimeMillis(), maxRetainedBytes / 2);
+        participations.evictStored(storedHeight, maxRetainedBytes / 2);
         escrow.evictStored(storedHeight);
     }
 }

@@ -40,6 +40,9 @@ public final class StateMachine {
 
     public static final int THROTTLED_TIMER_WORK = DEFAULT_TIMER_WORK / 10;
 
+    /** The API may take half of the free heap. */
+    private static final int FREE_BYTES_PER_RETAINED_BYTE = 4;
+
     private final StateReader store;
     private final EscrowLimits limits;
 
@@ -55,6 +58,7 @@ public final class StateMachine {
     private Rules rules;
 
     private long evictedHeight;
+    private long heapBudgetBytes;
 
     private StateMachine(
             StateReader store, EscrowLimits limits, OrganizationRow organizationRow, MachineRow machineRow) {
@@ -160,6 +164,11 @@ public final class StateMachine {
                 Math.min(actors.getNextTimerMillis(), actors.streams.getNextTimerMillis()));
     }
 
+    /** Lets recently settled rounds stay in a part of what the state's charges leave of {@code bytes}. No output depends on it. */
+    public void setHeapBudget(long bytes) {
+        heapBudgetBytes = bytes;
+    }
+
     public StateQueries getQueries() {
         return new Queries(this);
     }
@@ -234,7 +243,9 @@ public final class StateMachine {
         // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
         if (input.storedHeight > evictedHeight) {
             evictedHeight = input.storedHeight;
-            actors.evictStored(evictedHeight);
+            actors.evictStored(
+                    evictedHeight,
+                    Math.max(0, heapBudgetBytes - actors.getChargedBytes()) / FREE_BYTES_PER_RETAINED_BYTE);
         }
     }
 

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class AcceptedPledges implements ClosingPledges {
     static final int ABSENT = PledgeIndex.ABSENT;
     private static final int ORDINARY_OFFER_BYTES = 128;
+    private static final long HEAP_BYTES_PER_PLEDGE = 32;
     private static final PledgeChunk[] NO_CHUNKS = {};
 
     private final String roundId;
@@ -53,6 +54,9 @@ public final class AcceptedPledges implements ClosingPledges {
     private @Nullable PledgeChunk[] fullChunks;
 
     private @Nullable BitSet changedFullChunks;
+
+    /** The full chunks that the last checkpoint has. */
+    private int storedChunkCount;
     /** Null if it is empty or was not decoded yet. */
     private @Nullable PledgeChunk partialChunk;
 
@@ -86,6 +90,7 @@ public final class AcceptedPledges implements ClosingPledges {
         this.audience = audience;
         this.store = store;
         this.size = size;
+        storedChunkCount = size / CAPACITY;
         fullChunks = size < CAPACITY ? NO_CHUNKS : new PledgeChunk[size / CAPACITY];
     }
 
@@ -97,6 +102,11 @@ public final class AcceptedPledges implements ClosingPledges {
     /** Returns the serialized size of all offers. */
     long getOfferBytes() {
         return offerBytes;
+    }
+
+    /** Returns the estimated heap size of all chunks. Their arrays grow by doubling. */
+    long estimateChunkBytes() {
+        return 2 * offerBytes + HEAP_BYTES_PER_PLEDGE * size;
     }
 
     /** Returns the work of solving the round, in ordinary pledges. A large condition counts as many. */
@@ -346,9 +356,12 @@ public final class AcceptedPledges implements ClosingPledges {
         changedFullChunks = null;
         changed.stream().forEach(chunkIndex -> {
             PledgeChunk snapshot = getFullChunk(chunkIndex).createSnapshot();
-            sources.add(output -> output.accept(Table.ACCEPTED_PLEDGE_CHUNK.createRow(
-                    snapshot::toRow, snapshot.isReleased(), roundId, chunkIndex)));
+            boolean isNewKey = chunkIndex >= storedChunkCount;
+            sources.add(output -> output.accept(Table.ACCEPTED_PLEDGE_CHUNK
+                    .createRow(snapshot::toRow, snapshot.isReleased(), roundId, chunkIndex)
+                    .withNewKey(isNewKey)));
         });
+        storedChunkCount = size / CAPACITY;
     }
 
     private void scanNewPledges() {

@@ -67,8 +67,7 @@ final class WarningRules {
 
     private static long getTimeoutMillis(RoundActor round) {
         OutcomeSummary outcome = Objects.requireNonNull(round.getOutcome());
-        return outcome.getDecidedAtMillis()
-                + AcknowledgementTimeout.computeMillis(round.getTerms().getWindow(), outcome);
+        return AcknowledgementTimeout.computeEndMillis(round.getTerms().getWindow(), outcome);
     }
 
     /** An owner that has applied cannot acknowledge a deferred effect, so it is named only if no other owner is. */

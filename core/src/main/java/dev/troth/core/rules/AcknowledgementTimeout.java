@@ -12,6 +12,11 @@ public final class AcknowledgementTimeout {
 
     private AcknowledgementTimeout() {}
 
+    /** Returns when the home first warns of the unacknowledged effects of {@code outcome}. */
+    public static long computeEndMillis(Window window, OutcomeSummary outcome) {
+        return outcome.getDecidedAtMillis() + computeMillis(window, outcome);
+    }
+
     /** Leaves at least half of the time before the window for the warning. */
     public static long computeMillis(Window window, OutcomeSummary outcome) {
         long leadMillis = window.getStartMillis() - outcome.getDecidedAtMillis();

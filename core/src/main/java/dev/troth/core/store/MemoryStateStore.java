@@ -1,7 +1,9 @@
 package dev.troth.core.store;
 
+import dev.troth.ledger.InvariantViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -72,6 +74,10 @@ public final class MemoryStateStore implements StateStore, StateSnapshot {
         // A lazy row reads this store, and must not see a part of the write.
         for (EncodedRow row : rows.stream().map(EncodedRow::toEager).toList()) {
             byte[] value = row.value();
+            if (row.isNewKey() && values.containsKey(row.key())) {
+                throw new InvariantViolation(
+                        "the store has key=" + HexFormat.of().formatHex(row.key()) + ", which is marked as new");
+            }
             if (value == null) {
                 values.remove(row.key());
             } else if (Packs.isPacked(row.key())) {

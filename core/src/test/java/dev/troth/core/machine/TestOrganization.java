@@ -84,6 +84,9 @@ final class TestOrganization {
     /** Sets the fields of each block that the leader chooses. */
     Consumer<Block.Builder> blockCustomizer = _ -> {};
 
+    /** Of the machine that never restarts. */
+    long heapBudgetBytes;
+
     private final RebuiltEscrow rebuiltEscrow = new RebuiltEscrow();
     private final Genesis genesis;
     private final EscrowLimits limits;
@@ -130,6 +133,7 @@ final class TestOrganization {
         builder.setPledgeMemoryGib(pledgeMemoryGib);
         blockCustomizer.accept(builder);
         Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
+        machine.setHeapBudget(heapBudgetBytes);
         PreparedInput input = machine.prepare(height, block, deliveries, storedHeight);
         // The store advances between prepare and execute, as it can in a pipeline.
         if (checkpoint) {

@@ -178,6 +178,28 @@ class WarningTest extends Scenario {
         assertThat(getRound(ROUND_ID).getAssuredKw()).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retainsASettledRoundUntilItsWarningUnlessTheHeapIsNeeded(boolean isHeapNeeded) {
+        federation.getOrganizations().forEach(organization -> organization.heapBudgetBytes = 1 << 30);
+        pledgeAll(createRoundTerms(800).setWindow(createWindow(24, 25)));
+        federation.runUntil(DEADLINE + 1_000);
+        federation.storeCheckpoints();
+        assertThat(federation.getOrganization("home").isInMemory(ROUND_ID)).isTrue();
+        assertThat(federation.getOrganization("west").isInMemory(ROUND_ID)).isTrue();
+
+        if (isHeapNeeded) {
+            federation.getOrganizations().forEach(organization -> organization.heapBudgetBytes = 0);
+        } else {
+            federation.runUntil(WARNED_MILLIS + 2_000);
+        }
+        federation.storeCheckpoints();
+
+        assertThat(federation.getOrganizations()).noneMatch(organization -> organization.isInMemory(ROUND_ID));
+        federation.runUntil(WARNED_MILLIS + 3_000);
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_UNACKNOWLEDGED);
+    }
+
     @Test
     void keepsNoRoundInMemoryUntilItsStart() {
         pledgeAll(createRoundTerms(800).setWindow(createWindow(24, 25)));

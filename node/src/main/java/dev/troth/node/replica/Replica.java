@@ -155,7 +155,7 @@ public final class Replica implements ReplicaService {
                 config.organizationId(),
                 /* minSkippedBlockCount= */ config.logOptions().snapshotInterval() / 4);
         store = stateTransfer.getStore();
-        executor = BlockExecutor.load(store);
+        executor = BlockExecutor.load(store, new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes());
         log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet, config.logOptions());
         clock = new GroupClock(environment, links, replicaId, initialKeySet);
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);

@@ -11,6 +11,7 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.node.replica.HeapBudget;
 import dev.troth.node.store.RocksStateStore;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.testkit.workload.Traffic;
@@ -154,7 +155,8 @@ public final class ExecutorBenchmark {
         Pass(StateStore store, BlockArchive archive) {
             this.store = store;
             this.archive = archive;
-            executor = BlockExecutor.load(store);
+            executor = BlockExecutor.load(
+                    store, new HeapBudget(Runtime.getRuntime().maxMemory()).getMaxChargedBytes());
         }
 
         /** Returns the number of events. Archiving fails unless the header is the recorded one. */

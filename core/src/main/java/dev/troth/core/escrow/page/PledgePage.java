@@ -24,6 +24,7 @@ public final class PledgePage {
 
     private static final int INITIAL_CAPACITY = 4;
     private static final int EXPECTED_RECORD_BYTES = 20;
+    private static final long OBJECT_BYTES = 160;
 
     /** Every event names its pledge, so the names stay on the heap, by slot. */
     private record ReleasedRecords(List<ByteString> names, StoredBytes records) {}
@@ -204,6 +205,16 @@ public final class PledgePage {
     /** Returns the length of the pledges' names and options. */
     int getRecordsLength() {
         return recordsLength;
+    }
+
+    long estimateHeapBytes() {
+        long bytes = (long) Long.BYTES * words.length + records.length + (released == null ? 0 : OBJECT_BYTES * size);
+        for (int slot = 0; details != null && slot < size; slot++) {
+            bytes += details[slot] == null
+                    ? 0
+                    : OBJECT_BYTES + 2L * getDetails(slot).getSerializedSize();
+        }
+        return OBJECT_BYTES + bytes;
     }
 
     /** Drops large options from the heap. No pledge may be added later. {@code reader} returns any stored version of the page. */

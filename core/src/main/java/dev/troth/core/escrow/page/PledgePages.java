@@ -35,6 +35,9 @@ public abstract class PledgePages {
     private @Nullable PledgePage lastPage;
 
     private int offeredCount;
+
+    /** The full pages that the last checkpoint has. */
+    private int storedPageCount;
     /** Whether pages drop their large options from the heap. */
     private boolean released;
 
@@ -42,6 +45,7 @@ public abstract class PledgePages {
         this.store = store;
         roundId = row.getRoundId();
         offeredCount = row.getOfferedCount();
+        storedPageCount = getFullPageCount();
         fullPages = getFullPageCount() == 0 ? NO_PAGES : new PledgePage[getFullPageCount()];
         lastPage = row.hasLastPage() ? PledgePage.fromRow(row.getLastPage()) : null;
     }
@@ -170,9 +174,20 @@ public abstract class PledgePages {
         for (int pageIndex = 0; pageIndex < getFullPageCount(); pageIndex++) {
             PledgePage page = fullPages[pageIndex];
             if (page != null && page.isChanged()) {
-                sources.add(capturePage(roundId, pageIndex, page.capture()));
+                sources.add(capturePage(roundId, pageIndex, page.capture(), pageIndex >= storedPageCount));
             }
         }
+        storedPageCount = getFullPageCount();
+    }
+
+    /** Returns the estimated heap size of all pages. One that was not read yet counts as a large one. */
+    public final long estimatePageBytes() {
+        long bytes = lastPage == null ? 0 : lastPage.estimateHeapBytes();
+        for (int pageIndex = 0; pageIndex < getFullPageCount(); pageIndex++) {
+            PledgePage page = fullPages[pageIndex];
+            bytes += page == null ? 2L * StoredBytes.MIN_LENGTH : page.estimateHeapBytes();
+        }
+        return bytes;
     }
 
     /** Prefetches what adding a pledge to each of {@code rounds} writes. Each loop follows one level of references. */
@@ -191,8 +206,10 @@ public abstract class PledgePages {
         }
     }
 
-    private static RowSource capturePage(String roundId, int pageIndex, PledgePage page) {
-        return output -> output.accept(Table.PLEDGE_PAGE.createRow(page::toRow, page.isReleased(), roundId, pageIndex));
+    private static RowSource capturePage(String roundId, int pageIndex, PledgePage page, boolean isNewKey) {
+        return output -> output.accept(Table.PLEDGE_PAGE
+                .createRow(page::toRow, page.isReleased(), roundId, pageIndex)
+                .withNewKey(isNewKey));
     }
 
     private static PledgePage decodePage(byte[] value) {
