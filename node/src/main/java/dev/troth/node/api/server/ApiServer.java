@@ -33,7 +33,9 @@ import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,6 @@ public final class ApiServer implements AutoCloseable {
 
     private static final int MAX_EVENT_LOOP_COUNT = 4;
     private static final int WORKER_COUNT = 2;
-    private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
     private static final int MAX_DEFERRED_FLUSH_COUNT = 256;
@@ -87,9 +88,11 @@ public final class ApiServer implements AutoCloseable {
         PrometheusMetrics metrics = new PrometheusMetrics();
         metrics.addMeters(certificateMetrics);
         stageTimer.setListener(metrics.createStageRecorder());
+        Set<StreamLimit> busyConnections = ConcurrentHashMap.newKeySet();
         Supplier<Deployable> listener = () -> _ -> Future.all(addresses.stream()
                 .map(address -> vertx.createHttpServer(options)
-                        .connectionHandler(connection -> configureConnection(connection, service.getMemory(), limiter))
+                        .connectionHandler(connection ->
+                                configureConnection(connection, service.getMemory(), limiter, busyConnections))
                         .invalidRequestHandler(HttpRoutes::rejectInvalidRequest)
                         .requestHandler(createHandler(vertx, service, metrics))
                         .listen(address.getPort(), address.getAddress().getHostAddress()))
@@ -115,11 +118,13 @@ public final class ApiServer implements AutoCloseable {
      * Vert.x flushes each frame: three TLS records and system calls for one gRPC response. A block answers many calls of
      * a connection at once, so the flushes wait until the event loop has run its queued tasks.
      */
-    private static void configureConnection(HttpConnection connection, ApiMemory memory, SocketLimiter limiter) {
+    private static void configureConnection(
+            HttpConnection connection, ApiMemory memory, SocketLimiter limiter, Set<StreamLimit> busyConnections) {
         ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
         ConnectionAccount account = ConnectionAccount.open(memory, limiter, context.channel());
         if (context.handler() instanceof Http2ConnectionHandler http2) {
             http2.connection().addListener(account);
+            StreamLimit.attachTo(context, http2, busyConnections);
             context.pipeline()
                     .addBefore(context.name(), null, new FlushConsolidationHandler(MAX_DEFERRED_FLUSH_COUNT, true))
                     .addBefore(context.name(), null, new WritabilityRecheck(http2.connection()));
@@ -131,6 +136,7 @@ public final class ApiServer implements AutoCloseable {
         Handler<HttpServerRequest> grpc = GrpcRoutes.createHandler(vertx, service, metrics);
         Router http = HttpRoutes.createRouter(vertx, service, metrics);
         return request -> {
+            StreamLimit.recordRequest(request);
             String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
             if (contentType != null && contentType.startsWith("application/grpc")) {
                 grpc.handle(request);
@@ -155,11 +161,11 @@ public final class ApiServer implements AutoCloseable {
                         .setCertValue(Buffer.buffer(identity.certificatePem()))
                         .setKeyValue(Buffer.buffer(identity.privateKeyPem())))
                 .setInitialSettings(new Http2Settings()
-                        .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
+                        .setMaxConcurrentStreams(StreamLimit.PLEDGE_STREAM_COUNT)
                         .setInitialWindowSize(STREAM_WINDOW_BYTES))
                 .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
                 // A client that times out cancels all of its calls at once.
-                .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAMS_PER_CONNECTION)
+                .setHttp2RstFloodMaxRstFramePerWindow(StreamLimit.MAX_STREAM_COUNT)
                 .setHandle100ContinueAutomatically(true)
                 .setTcpKeepAlive(true)
                 .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
