@@ -27,3 +27,6 @@ The cluster launcher gives a heap of 2 GiB or more the larger young generation. 
 With both changes, a rising rate had an acknowledgement p99 of 58, 107, 113, 122 and 326 ms at 82,000, 93,000, 102,000, 109,000 and 119,000/s, and 200 µs a pledge. From 130,000/s it was overloaded.
 
 A longer interval would also hide checkpoints, but a restart executes the blocks since the last one. It was not taken.
+
+A review found that the delay could move a write onto a common deadline, from which the leader keeps checkpoints away. The delay now also ends before that deadline.
+Only a home knows its common deadlines, so a participant's write can still meet one.

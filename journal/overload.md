@@ -32,6 +32,19 @@ No run measured the capacity itself, so none shows that 90% of it is reached.
 
 The cost: just below capacity, a long queue absorbs a slow second, and newest first does not. In one earlier pair of runs at 8,000/s, 7,242/s were acknowledged without a window and 4,300 with it.
 
+## Unary pledges
+
+The windows did not help HTTP/2 clients, whose queue forms in the sockets, before any admission. `StreamLimit` keeps it at the client. `troth bench overload`, with two organizations
+of 3 on 3 cores and the generator on those and one more, one run each:
+
+| Streams of a connection | Capacity, pledges/s | Acknowledged at three times that |
+| --- | --- | --- |
+| 10,000 | 9,455 | 122, and connections were reset |
+| **1,024, divided among busy connections** | 7,996 | 11,003 |
+
+The capacity was still rising with compilation, so the second row shows only that the collapse is gone. Stalled pledges add streams, or one silent home would block its connection.
+A burst for such a home still delays that connection's other calls by 1 to 2 s for each share of streams. That case, and the peak unary rate on many cores, were not measured.
+
 ## Not built
 
 - Joining a retry to its original. Clients retry at another replica, and calls for one name already share the home's answer. A joined call could miss a withdrawal that was acknowledged before it began.
