@@ -138,7 +138,7 @@ public final class ActorTable<T extends Actor> {
         changed.clear();
     }
 
-    /** @param maxRetainedBytes the heap that stored actors may keep while they are likely to be used after {@code nowMillis} */
+    /** Evicts the stored retired actors, but for {@code maxRetainedBytes} of those that are expected to be used again. */
     public void evictStored(long storedHeight, long nowMillis, long maxRetainedBytes) {
         retained.releaseActors(nowMillis, maxRetainedBytes, evictionCandidates::add);
         for (Iterator<T> candidates = evictionCandidates.iterator(); candidates.hasNext(); ) {
