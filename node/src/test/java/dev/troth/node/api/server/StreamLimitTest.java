@@ -62,6 +62,7 @@ class StreamLimitTest {
         handler.encoder().pollSentSettings();
         handler.connection().remote().maxActiveStreams(pledgeCount);
         var limit = new StreamLimit(channel.pipeline().context(handler), handler, busyConnections);
+        handler.connection().addListener(limit);
         for (int streamId = 1; streamId < 2 * pledgeCount; streamId += 2) {
             handler.connection().remote().createStream(streamId, false);
             limit.addStream(streamId, /* isPledge= */ true);
