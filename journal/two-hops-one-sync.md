@@ -99,12 +99,31 @@ log's writes and the archive's one task for each record were not timed by themse
 of 0.8 s alternates, as in 80, 19, 98, 19, 22, 46, 22, 63, 21, 19. That is the checkpoints' period of 2 s, and it remains with ZGC. A checkpoint occupies a thread of
 every replica for 100 to 250 ms, and its block takes the fold up to 33 ms. I did not isolate how that delays the other blocks, or run without checkpoints.
 
+## The cost of a sample for every block
+
+`troth bench steady --grid --rate 5560 --ramp 10 --warmup 8 --seconds 8 --no-replay --heap 2g`, without start-up caches or the replicas' warm-up, on 32 AMD EPYC vCPUs.
+The runs alternated, in this order, and passed the history checker. Times are p50 / p99 in ms.
+
+| Samples | Effect | Acknowledgement | CPU a pledge, ms | Stolen CPU, s |
+| --- | --- | --- | --- | --- |
+| The 50 ms rule, 871c95c7 | 35 / 165 | 35 / 170 | 3.8 | 13.6 |
+| Every block, 7599e739 | 17 / 126 | 21 / 99 | 3.5 | 4.9 |
+| The 50 ms rule | 18 / 94 | 22 / 61 | 3.5 | 6.4 |
+| Every block | 12 / 39 | 17 / 38 | 3.2 | 0.5 |
+| The 50 ms rule | 11 / 28 | 16 / 32 | 3.1 | 0.1 |
+| Every block | 11 / 32 | 16 / 32 | 3.1 | 0.3 |
+
+The tail follows the stolen CPU, and these runs cannot tell the rules apart. On a network, each closing block pays one more round trip inside its group; that was not measured.
+
 ## Frames and system calls
 
 A profile of three organizations at 3,000 pledges/s, without the compilers: socket calls and `epoll` take 9% for all connections together, syncs and writes 4%, and
-signatures about 19%. A group of 3 now has 12 frames a block, or 16 with a sample. Two more could go, and neither change was built:
+signatures about 19%. A group of 3 has 16 frames a block, 4 of them for the sample. Two more could go, and neither change was built:
 
 | Change (reasoning) | Why not |
 | --- | --- |
 | A follower's acknowledgement waits for its signature | About 1% of the CPU, and the leader would execute after the followers instead of beside them |
 | The leader's report of its sync travels with the append | The leader's sync would precede the followers' |
+
+One 6 s `perf` profile of one organization at 300 pledges/s, a minute after its start on 4 shared cores, is flat too. The group's event loop has 27%, the compilers 24%,
+`sendto`, `recvfrom` and `epoll` 7%, syncs and writes 4%, and the signature library 4%. So I estimate a frame at 1% of the CPU.
