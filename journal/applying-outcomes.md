@@ -24,7 +24,7 @@ format in the checker, the audit and the feed, and a resource whose own log no l
 
 ## Changes
 
-- **Deferred conversion.** A firm hold that is committed in full changes no free capacity. It goes into a small array of its resource. Any reader of the
+- **Deferred conversion**, [since removed](device-fleets.md#postponed-holds-are-unfinished). A firm hold that is committed in full changes no free capacity. It goes into a small array of its resource. Any reader of the
   reservations converts them first, and each block converts two for each new pledge. Nothing is logged, so a read on one replica changes no header.
 - **No pass for satisfied grants.** If a claim has all that it can use, only a rival that waits can change its report. A pass runs only if an unsatisfied grant can be
   affected, and visits only the grants that compete with one.

@@ -37,3 +37,25 @@ A read returns `deleted` and the version, and not 404. Otherwise creating it aga
 
 A subject's share counted its undecided pledges, but not those that their home had refused, which take memory until the round ends. One subject could so take the last byte.
 The share is now the sum of the real charges (`SubjectShareTest`).
+
+## Measurements
+
+`bench fleet --devices 100000 --committed 3000 --heap 1g --pledge-memory-gib 1`, twice. Six replicas without warm-up and the driver shared 4 cores of a busy host.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Commitments | 288,000 | 288,000 |
+| The last of 5,000 waiting agents is told, ms | 494 | 623 |
+| A round of 100,000 pledges, deadline-to-effect, ms | 432 | 960 |
+| The slowest other pledge meanwhile, ms | 410 | 752 |
+
+The full size has not run. The new charges come from the objects' fields, and were not compared with a measured heap. By them, the full size needs `pledge_memory_gib` 3.
+
+## Postponed holds are unfinished
+
+The count of named rounds must be equal on every replica, so this layout removed the [deferred conversion](applying-outcomes.md), whose timing depended on reads. That had saved up to a
+sixth of the fold's time at a common deadline, together with fewer passes. The net effect was not measured.
+
+Its replacement is commit a0ec1dc5, on the branch `postponed-holds`. In a burst, the round logs its firm pledges' resolutions, and each resource logs `hold_ended` later, under `timer_work`. Its first
+version counted a postponed hold as committed too after a restart, which the random tests found. It is not merged: its gain was not measured, `PostponedHoldsTest` and `ReleasedOutputTest` have not
+completed on it, and `LargeRowTest.capturesABoundedPartOfAStoredRoundWithoutItsConditions` fails, probably because the round retires later.
