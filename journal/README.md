@@ -190,7 +190,7 @@
 [home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
 [one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
 [pledge-cost-version-4](pledge-cost-version-4.md), [pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [settled-round-reads](settled-round-reads.md),
-[sixty-organizations](sixty-organizations.md), [Rules version 4 with sixty organizations](sixty-organizations-version-4.md), [slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)
+[sixty-organizations](sixty-organizations.md), [sixty-organizations-version-4](sixty-organizations-version-4.md), [slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)
 
 ## Testing and verification
 

@@ -55,6 +55,21 @@ Its p99 was 7,540 ms, and 93.5% of the timely pledges were acknowledged. CPU mil
   its answers are stale, and it evaluates rounds again.
 - By itself that fold's work also exceeds the target of 300 ms, so scheduling alone cannot reach it.
 
+## Commit 0b25aed7
+
+The same commands on a third set of machines. The checker passed after each series, finally on 904,895 pledges.
+
+| Run | Acknowledgement | Deadline-to-effect | Decision, p50 / p99 | Transit | Participant's block to the driver | Driver's time lost, % | Timely, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 12,500 rounds at 556/s | 142 / 3,496 / 5,868 | 2,326 / 5,735 / 5,997 | 48 / 5,420 | 384 / 1,851 | 1,460 / 1,828 | 5 | **97.1** |
+| 5,560/s | 128 / 473 / 656 | 117 / 318 / 464 | 11 / 96 | 47 / 129 | 47 / 248 | 43 | **99.88** |
+| | 116 / 442 / 1,381 | 235 / 875 / 1,248 | 13 / 262 | 50 / 380 | 147 / 774 | 23 | 99.98 |
+| | 119 / 263 / 484 | 144 / 323 / 454 | 17 / 128 | 54 / 173 | 57 / 178 | 29 | 99.998 |
+
+In the first steady run the driver sent up to 356 ms late. The last participant's block, which the driver cannot delay, had a p99 of 185, 570 and 237 ms,
+against 285, 241 and 247 at 871c95c7. These runs establish no difference between the commits, and the second run's tail is unexplained.
+Followers logged 15 times that they had no leader, although no fault was injected.
+
 ## Not tried
 
 | Candidate | Reason |
