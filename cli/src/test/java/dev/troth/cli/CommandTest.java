@@ -281,18 +281,18 @@ class CommandTest {
     @ParameterizedTest
     @ValueSource(strings = {" --dry-run", ""})
     void importsNothingIfTheRowsFitOnlySeparately(String option, @TempDir Path directory) throws IOException {
-        // Each row takes 770 KB of the 512 MiB.
+        // Each row fits the 512 MiB, and all of them do not.
         String agents = IntStream.range(0, 1_000).mapToObj(index -> "a" + index).collect(Collectors.joining(";"));
         Path file = Files.writeString(
                 directory.resolve("fleet.csv"),
-                IntStream.range(0, 700)
-                        .mapToObj(index -> "oversized-" + index + ",5," + agents)
+                IntStream.range(0, 6_000)
+                        .mapToObj(index -> "oversized-" + index + "," + (index + 1) + "," + agents)
                         .collect(Collectors.joining("\n", "name,capacity_kw,agents\n", "")));
 
         Result result = run("resource import " + file + " --organization org-01" + option);
 
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
-        assertThat(result.err()).contains("nothing was imported", "need 538764800 bytes");
+        assertThat(result.err()).contains("nothing was imported", "need 3078144000 bytes");
         assertThat(succeed("resource list --organization org-01")).doesNotContain("oversized");
     }
 

@@ -77,6 +77,7 @@ class RandomVersion2Test {
                             EscrowEvent.KindCase.RESOURCE_STATE,
                             EscrowEvent.KindCase.DELIVERY_REPORTED,
                             EscrowEvent.KindCase.EFFECT_CLAIMED,
+                            EscrowEvent.KindCase.GRANT_RESTORED_KW,
                             EscrowEvent.KindCase.PLEDGE_STATE,
                             EscrowEvent.KindCase.LOCK_CHANGED))
                     .contains(
