@@ -130,7 +130,7 @@ answered one request, and if that majority was the two wrong clocks, it took the
 ### Fourth run: passed
 
 The same build, seeds and hypervisor schedule, with the corrected injector. It ran once, and no two clock steps of a group
-overlapped. [The manual](../docs/promise-check.md#result) has the figures. The replicas repaired 21 archive blocks and 6 Raft
+overlapped. [The manual](#result-with-release-030) has the figures. The replicas repaired 21 archive blocks and 6 Raft
 logs, and halted 8 times on a damaged name index.
 
 It had more faults than the second run (269 against 224), but fewer of two kinds: 12 corrupt disks against 17, and 30 clock
@@ -285,3 +285,19 @@ as a late one. It now requires a cause, and the workload opens those rounds agai
 
 A test of `remaining_kw` against the final figure cannot find an overstatement, because later declines lower that figure. The checker instead recomputes
 the bound from each figure of the home and the owner's cancellations up to that notice.
+
+## Result with release 0.3.0
+
+A model that wrote none of the code checked the replicas of release 0.3.0 with a separate checker, which is not in this repository. One run of 300 s on one
+machine had organizations of 3, 4 and 5 replicas, 1,274 rounds and 32,207 pledges. Its 153 faults of 43 kinds included kills, pauses, partitions, narrow links,
+power loss, old and empty disks, and wrong clocks.
+
+None of 2.9 million assertions failed, and the checker caught all 39 planted errors. It counts two [limits of the design](../docs/known-issues.md#limits-of-the-design)
+separately, and both occurred:
+
+- One round was partly executed. A participant lost power at the deadline, and had 128 kbit/s until the window of 8.5 s ended. Three effects expired, with notices.
+- Twelve shared pledges were `UNCONFIRMED` at the [cutoff for a short window](../docs/protocol.md#the-end-of-the-window), each after a fault.
+
+The run had no change of members, earlier release, backup, overload, SDK or OpenADR adapter.
+
+Only version 1 has run on separate machines.

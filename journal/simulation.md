@@ -185,3 +185,10 @@ Reading the code against the design found two faults that no workload drew:
 The oracle also shared one fault with the code. Both tested only the increase of a shared replacement, even if the original no longer
 fitted and so was counted nowhere. The promise check, which shares no code with either, found it. With the oracle corrected,
 the old code fails at seed 133: the workload had drawn the case all along.
+
+## Result with release 0.3.0
+
+With release 0.3.0, seeds 1 to 10,000 pass with both profiles, in 1,037 s with `--threads 18` on a busy 32-vCPU machine
+(`TROTH_JAVA_OPTIONS=-XX:+UseParallelGC`). They cover 7.3 million blocks, 374,986 rounds, 583,889 replica starts,
+39,385 lost or damaged disks and 10,000 upgrades. Rare paths include 6,487 parked rounds, 3,778 recalls,
+3,064 confirmation timeouts, 2,410 activations of deferred effects and 31,545 notices.

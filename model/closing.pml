@@ -1,6 +1,6 @@
 /*
  * The closing protocol: every interleaving of messages, evaluations, grant passes, commands, timeouts and stale answers.
- * model/run supplies configuration.pml, BUG and PROPERTY. See docs/model.md.
+ * model/run supplies configuration.pml, BUG and PROPERTY. See README.md.
  */
 
 #include "sets.pml"

@@ -36,7 +36,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Checks the closing of one decided round of rules version 4, block by block. docs/testing.md states the properties. */
+/** Checks the closing of one decided round of rules version 4, block by block. core/README.md states the properties. */
 final class ClosingOracle {
     static final long DELIVERY_MARGIN_MILLIS = 5_000;
     static final long ACTIVATION_MARGIN_MILLIS = 1_500;

@@ -50,7 +50,7 @@ public final class BenchmarkSeries implements AutoCloseable {
         return results.getLast().drained();
     }
 
-    /** Returns each run's report, as docs/testing.md describes it. Its {@code correct} field is the verdict. */
+    /** Returns each run's report, as testtools/README.md describes it. {@code correct} is the verdict. */
     public List<JsonObject> checkRuns() {
         List<String> violations = new ArrayList<>();
         if (results.stream().anyMatch(result -> result.missingReceiptCount() > 0)) {

@@ -33,7 +33,7 @@ final class TraceReport {
     private static final int LISTED_ROUND_COUNT = 10;
     private static final int LISTED_ORGANIZATION_COUNT = 5;
 
-    /** The first three are consecutive, and add up to deadline-to-effect. docs/testing.md defines each. */
+    /** The first three are consecutive, and add up to deadline-to-effect. See testtools/README.md. */
     private enum Stage {
         DECISION,
         OUTCOME_TRANSIT,

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Bugs that were reported in other replicated systems, each as the nearest scenario in this one. The block monitor also
- * fails a test in which two replicas certify different blocks. docs/testing.md lists the reports that other tests cover.
+ * fails a test in which two replicas certify different blocks. testkit/README.md lists those that other tests cover.
  */
 class BugReportTest extends TwoOrganizationScenario {
     /** Longer than the interval between two checkpoints. */
