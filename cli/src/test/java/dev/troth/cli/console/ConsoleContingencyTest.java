@@ -42,6 +42,12 @@ class ConsoleContingencyTest extends ConsoleScenario {
         new CommandRunner(cluster.getDirectory()).succeed("report org-02:peaker --kwh 700");
         browser.waitForText("main", "Reported as delivered 700 kWh");
         browser.waitForText("#pledges tbody", "700 kWh");
+        browser.clickControl("Report energy…");
+        browser.waitForElementCount("[name=energy]:focus", 1);
+        browser.pressKeys("1,200", Keys.ENTER);
+        browser.waitForText("dialog", "Not reported:", "\"1,200\" is not a whole number of kWh");
+        browser.pressKeys(Keys.BACK_SPACE.toString().repeat(5), "12 kWh", Keys.ENTER);
+        browser.waitForText("main", "Reported as delivered 712 kWh");
         browser.clickControl("End round…");
         browser.waitForElementCount("[name=reason]:focus", 1);
         browser.pressKeys("line 7 is back", Keys.ENTER);

@@ -15,10 +15,12 @@ export class PledgePanel {
   #table = new PagedTable(PAGE_SIZE);
   #declinePrompt;
   #declineReasons;
+  #deliveryPrompt;
 
-  constructor(declinePrompt, declineReasons) {
+  constructor(declinePrompt, declineReasons, deliveryPrompt) {
     this.#declineReasons = declineReasons;
     this.#declinePrompt = declinePrompt;
+    this.#deliveryPrompt = deliveryPrompt;
   }
 
   render(session, round, index) {
@@ -39,6 +41,7 @@ export class PledgePanel {
         ? this.#table.render(this.#listColumns(session, round, index), matches)
         : renderEmptyState(emptyText),
       this.#declinePrompt.render(round, index),
+      this.#deliveryPrompt.render(),
     );
   }
 
@@ -126,7 +129,8 @@ export class PledgePanel {
       },
       {
         title: html.span({ 'aria-label': 'Action' }),
-        render: (pledge) => this.#declinePrompt.renderButton(round, pledge),
+        render: (pledge) =>
+          [this.#declinePrompt, this.#deliveryPrompt].map((prompt) => html.div(prompt.renderButton(round, pledge))),
       },
     ].filter(Boolean);
   }

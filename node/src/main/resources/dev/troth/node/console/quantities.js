@@ -27,6 +27,15 @@ export function parseMegawatts(text) {
   return kw;
 }
 
+/** Returns the kWh of `700` or `700 kWh`, or throws a RangeError. A comma or a point has two readings, so it is refused. */
+export function parseKilowattHours(text) {
+  const [, digits] = /^(\d{1,15}) ?(?:kWh)?$/.exec(text) ?? [];
+  if (digits === undefined) {
+    throw new RangeError(`"${text}" is not a whole number of kWh such as 700, without separators.`);
+  }
+  return Number(digits);
+}
+
 /** Names the first few of `ids`, and counts the rest. */
 export function formatIds(ids, maximumCount) {
   const omittedCount = ids.length - maximumCount;

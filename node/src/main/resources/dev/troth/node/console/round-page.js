@@ -3,6 +3,7 @@ import { BundleDownload } from './bundle-download.js';
 import { CancelPrompt } from './cancel-prompt.js';
 import { DeclinePrompt } from './decline-prompt.js';
 import { DeclineReasons } from './decline-reasons.js';
+import { DeliveryPrompt } from './delivery-prompt.js';
 import { EndPrompt } from './end-prompt.js';
 import { renderGraphPanel } from './graph-panel.js';
 import { renderParticipantPanel } from './participant-panel.js';
@@ -44,7 +45,11 @@ export class RoundPage {
       (index) => (isOutdated(index, this.#summaryPoller.value) ? 0 : SUMMARY_INTERVAL_MILLIS + index.pledges.length),
     );
     const refreshRound = () => [this.#summaryPoller, this.#pledgePoller].forEach((poller) => poller.refresh());
-    this.#pledgePanel = new PledgePanel(new DeclinePrompt(session, refreshRound), new DeclineReasons(session));
+    this.#pledgePanel = new PledgePanel(
+      new DeclinePrompt(session, refreshRound),
+      new DeclineReasons(session),
+      new DeliveryPrompt(session, refreshRound),
+    );
     this.#cancelPrompt = new CancelPrompt(session, refreshRound);
     this.#endPrompt = new EndPrompt(session, refreshRound);
     this.#bundleDownload = new BundleDownload(session);

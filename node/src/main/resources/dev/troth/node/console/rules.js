@@ -29,3 +29,8 @@ export function warnsOfSilence(rulesVersion) {
 export function hasStandDowns(rulesVersion) {
   return rulesVersion >= 4;
 }
+
+/** Returns whether an agent or an operator can report the energy that an effect delivered. */
+export function hasDeliveryReports(rulesVersion) {
+  return rulesVersion >= 4;
+}
