@@ -40,3 +40,25 @@ read at a lagging replica could advance a cursor under the older scope. Such a r
 Notices take positions in the same feed, so one cursor and one poll cover both. They exist only under version 2, so positions agree with
 replicas of 0.1.0. They do not count toward `limit`, because 0.1.0 documents that a page with fewer effects is the last. A page still
 ends at 10,000 notices, which `has_more` reports. A stored notice is one new field of the old entry, so old rows read as they did.
+
+## Exact rules of version 4
+
+| Role | Commands |
+| --- | --- |
+| Admin | All |
+| Operator | Open, cancel and end rounds; decline any effect |
+| Agent | On resources that list its subject: pledge, withdraw, respond to effects, and change capacity, schedule and energy budgets within [the ceiling](../docs/api.md#the-ceiling) |
+| Auditor | None |
+
+An agent's request for a pledge on another agent's resource gets `PERMISSION_DENIED`, whatever that pledge's state and round.
+
+A revoked token's commands are refused from the revocation on. Before rules version 3, only the API does that for `AddOrganization`. A signed disk
+declaration is always logged. A token's commands are also refused in blocks from its `expires_at` on. The last admin token without one cannot be revoked.
+
+## What an agent sees in release 0.4.0
+
+An agent acts on the resources that list its subject in `agents`, and sees only their escrow, pledges, effects and notices. It
+also sees each round's terms, totals and outcome. Its view of a round has `pledges_filtered`: the totals cover pledges that the list lacks.
+The outcome's receipt gives the dispositions of the organization's other pledges by number. If it also has the `reason`, `taken_by` or partial
+amount of a pledge that is not on the page, the agent gets `receipt_withheld` in its place. Names are shared within an organization, so an agent can
+tell whether a name that it tries is in use.

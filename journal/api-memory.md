@@ -50,3 +50,26 @@ Eleven bugs were planted together, in these bounds and in the fixes of [definite
   client's own doing; the test now has a large connection window.
 
 The costs are estimates from object layouts, and were not calibrated against a heap dump. TLS buffers are outside the heap and uncounted.
+
+## Behavior in release 0.4.0
+
+| What | Limit |
+| --- | --- |
+| A request | 4 MiB; 10,000 pledges in a stream's batch; 512 KiB for a unary gRPC request or one pledge of a batch, and 250,000 commas and opening braces in JSON, which no valid one reaches |
+| A page | `limit` is at most 10,000 and defaults to 1,000 (10,000 for a round's pledges). A listing ends at about 2 MiB, and a round's page at 1 MiB of pledge terms, or after 16 MiB of large conditions, including those that the caller may not see |
+| `wait` | 60 s |
+| An unread response of 64 KiB or more | 60 s, and 1 s for each 64 KiB. Then the connection is closed. A client that has read 64 KiB of it meanwhile gets that time again |
+| An idle connection | 10 minutes |
+| Connections | The limit on open files less 4,096, but at least half of it; 8,192 that have not sent a valid token. Then the oldest without a token is closed |
+
+Each call is charged to its token, by estimate, until its response has left the replica. Closing a long poll releases its charge at once. In each
+pool, a token may hold as much as is still free, so at most half.
+
+| Pool | Capacity | Beyond the token's share |
+| --- | --- | --- |
+| Request bodies that are still arriving, after the first 1 KiB of each | 64 MiB | The request or stream ends with `OVERLOADED` |
+| Requests in flight: for one token, about 60,000 streamed pledges. Reads leave 32 MiB to commands | 128 MiB | `OVERLOADED` |
+| Calls with `wait`, at 8 KiB each; about 5,500 for one token | 96 to 384 MiB, [by the free heap](../docs/limits.md#heap) | `OVERLOADED` |
+| Unread responses above 8 KiB of protobuf | 128 MiB | `OVERLOADED`. A command may have taken effect |
+| Other unread responses, errors and stream messages | 64 MiB | The connection is closed |
+| Connections and open HTTP/2 streams, at 4 KiB each. The share is a connection's, and those without a valid token leave 48 MiB free | 96 to 384 MiB | The connection is closed |

@@ -103,3 +103,20 @@ the unreachable-peer and outbox-lag rules fired. The other nine rules load and e
 - A malformed percent escape in a query string was a 500. The router decodes the query lazily, after its own 400 handler.
 - Each field's JSON presence needed a rule. Printing every default makes a pledge mostly zeros, and printing none drops
   `committed_kw: 0` and `retryable: false`. A field option marks those that always appear.
+
+## Details of release 0.4.0
+
+To page, pass `next_cursor` as `after` until it is empty or absent. A page can be short or empty before
+the last one. Only a round's first page has `holding_kw`, and the home's current `assured_kw`. A page is one snapshot of the state, except that a list of rounds
+takes a new snapshot after every 1,000 undecided or 100 decided rounds.
+
+`StreamPledges` is for high rates. Each pledge gets one result, in any order, with its `index` in the stream. Its receipt
+is `message_proof` together with `batch_proofs[batch_proof_index]` of the same response. The server stops reading while
+16,384 pledges lack a result that it could send, so read results while you write. A message that the server cannot read
+ends the stream after the results of the earlier ones. If the error that ends a stream is not `retryable`, no pledge without a
+result was submitted. Requests may be compressed with `gzip` or `deflate`; another `grpc-encoding` gets `UNIMPLEMENTED`.
+
+A request for an unknown round asks the home for its announcement, and waits 1.5 s before it gets 404
+`UNKNOWN_ROUND`. That is `retryable` except at the round's home, because the announcement may be late.
+
+A resource's view has up to 1,000 holders and 1,000 intervals, and fewer intervals if shared pledges have more than 500 different windows. A page of active effects has at most 100.

@@ -53,3 +53,9 @@ The next checkpoint's block converts the backlog, and takes 33 ms instead of 19.
 The profile is flat, at about nine times the floor. Releases and shared pledges take 30%. They are not deferred, because they change the memory charge, which admission reads.
 The first pass in a new JVM took twice as long, and one outcome of 144,000 own pledges 742 ms against 91 to 304, so the warm-up matters as much.
 A block's outcomes are still bounded only by their bytes, and by the homes' timer work.
+
+## Exact rules of version 4
+
+An outcome has at most 10,000 reasons. After 10,000 taken pledges in one outcome, or in one block of their owner, `taken_by`
+names only one round. Each organization logs all of its effects and releases in one block, and answers
+`Applied`, which may wait for a later message unless an effect is deferred. Beyond 32 outcomes in a block, it is postponed by 500 ms, or until the round's next message or a checkpoint.

@@ -48,3 +48,20 @@ those in the last segment read as a torn tail. With four bytes overwritten in a 
 
 A run now also syncs before its last block, so the archive alone exposes corruption in the earlier ones. No record can expose
 the loss of the last one, or of the last segment file, so `backup.json` stores the height too.
+
+## Behavior in release 0.4.0
+
+The state is in RocksDB. Pledge names, which are kept for ever, are packed about 90 to a row. Memory-mapped files of their
+sorted hashes, `packs-*`, find the row. A start rebuilds any of these files that is missing.
+
+The archive is written and synced every 250 ms, and before each checkpoint. The Raft log keeps a block until then, and a replica
+whose log lacks an unsynced block is not ready. A block that ends a key epoch is synced before it is published. A start, a scrub and
+a repair read the archive with direct I/O, where the file system has it, because the page cache hides failed syncs and damage.
+
+Memory holds open rounds and live escrow. A quarter of the free heap caches settled rounds until their warnings are due. A restart loads the checkpoint, re-executes the archive's tail and then
+the log's, compares each header with its certificate, and replaces a stored block that differs from the result. A replica that is further behind than the log reaches fetches
+blocks from the other replicas' archives, and one that lacks most of the history [installs their state](../docs/architecture.md#state-transfer). A damaged archive block is fetched the same way, in chunks whose size follows the link's speed.
+If no replica has its certificate, the damaged replica checks the header against its own hash chain, and signs it again for one that has executed the block.
+If a block is still missing after 30 s and a Raft log has its inputs, the replica executes its history again in the background, in `scratch-state`.
+A majority signs a rebuilt block again. If none does, its key epoch has ended and rules version 4 is active, it gets a certificate that links its header to the next intact one. A replica whose header differs
+from a certified one halts. A process has no shutdown path: every stop is a crash, so recovery is exercised on every start.

@@ -106,3 +106,22 @@ sequential writes to 100 a second (both by reasoning). So a lightly loaded organ
 
 **Deadlines and outcomes** still waited for the load term, up to 6 ms. Exempting them entirely would, by arithmetic, make over 1,000 blocks a second at
 70,000 pledges/s. They now wait only after 16 of their blocks have exceeded the load term's rate.
+
+## Behavior in release 0.4.0
+
+**Block size.** The leader proposes when there is an input or a due timer, and never when idle. Commands and slices have
+separate budgets in a block, 256 and 512 KiB, so new pledges and closing rounds cannot starve each other. A full block is followed
+by the next at once. Otherwise the interval is the longest of these:
+
+| Term | Value |
+| --- | --- |
+| Load | In proportion to the bytes of commands and messages, up to 6 ms at 2 MiB/s. The most urgent inputs wait for it only after 16 of their blocks have exceeded that rate |
+| Priority | By the most urgent input that waits, as below |
+| `min_block_interval` | None by default |
+
+| Input | Priority term |
+| --- | --- |
+| A due timer, a `Probe`, or a closing round's message from its home, such as `GrantRequests` or `Outcome` | None |
+| An answer to a closing round's home, such as `GrantReports` or `ProbeAnswer` | Half the median time to certify a block, up to 40 ms; that limit falls to 6 ms at 2 MiB/s |
+| Commands and other messages | That whole time, or 10 ms at 64 KiB/s and above if that is longer, with the same limit |
+| Acknowledgements, and outcomes of rounds in which the organization has no pledge | The same, and at least 25 ms |

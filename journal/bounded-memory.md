@@ -80,3 +80,38 @@ figure in its text, because a bundle cannot show the home's other rounds; replay
 Every organization holds every home's rounds, so 60 limits of 256 MiB came to 15 GiB. A receiver cannot refuse an honest announcement, so the
 home's own limit falls with the size of the federation. A receiver allows the limit of half as many members, because the two add a new
 organization at different times.
+
+## The charges in release 0.4.0
+
+| Item | Limit |
+| --- | --- |
+| Memory of an organization's resources | 512 MiB for each [`pledge_memory_gib`](../docs/deployment.md), at 1,024 bytes a resource, 512 an agent, 320 a step and 384 a budget: 349,000 resources with one agent, or 4,000 with 400 steps. A deleted one keeps 768, and 192 a subject. A ceiling's steps and budgets count too while an agent has other limits, and a resource that more subjects have pledged than it has agents is charged for those. Then `TOO_LARGE` (413) for whatever would take more |
+| Work of one block | About 20 ms for puts of resources that have many windows, steps or budgets, and for pledges that compete with more than 4 shared windows. Further ones get `OVERLOADED`, and a retry reaches a later block |
+| Memory of the accepted pledges of one home's unsettled rounds | 1 GiB, at 128 bytes a pledge, twice its encoded size, 64 for each node of its condition and 192 more for a node that has a name. A round may use 128 MiB plus 512 bytes a pledge; then `ROUND_FULL` (409). An organization may use twice what is still free; then [`OVERLOADED`](../docs/limits.md#flow-control) (429) |
+| Pledges that await one home's answer | 64 MiB per organization, or 1 MiB while 128 MiB await all homes together, and at most [the home's window](../docs/limits.md#flow-control); then `OVERLOADED` (429) |
+| Memory of an organization's own pledges and commitments | 1 GiB or [`pledge_memory_gib`](../docs/deployment.md), at 384 bytes a firm pledge, 896 a shared one, twice the size of its name and condition, 176 for each window of each resource (1,024 if shared, or beyond 511 windows and steps) and 768 a round: about 2.5 million firm pledges. A pledge counts until its round has an outcome and no deferred effect. Then `OVERLOADED`. From rules version 4, a subject may use 15 times what is still free of this limit and of the heap |
+| Rounds of one home that have not settled | 2 GiB divided by the number of organizations, but from 32 to 256 MiB, at 512 bytes a round and 128 for each entry of its `audience`: 524,288 rounds among 8 organizations, and 69,904 among 60. The last 64th is for subjects that use at most half. Then `OVERLOADED` (429), which binds no name |
+| Undecided rounds that one home has announced to another organization | The limit for half as many organizations, so only a faulty home exceeds it. Further announcements are logged as invalid messages and ignored |
+
+From rules version 3, the commands between two checkpoints (2 to 6 s) may name 64 MiB of large conditions in decided rounds. A command counts the page of 64
+pledges that it names, once, if that has 16 KiB or more. A token may use as much as is still free, and then gets `OVERLOADED`. A decline is never refused for this.
+
+These limits keep all arithmetic exact in 64 bits. A round's total is at most 6 x 10^14 kW, and a pledge's energy at most
+7.9 x 10^18 kW ms.
+
+A heap of 8 GiB holds all limits at once, for up to 64 organizations. Add 32 MiB for each further one. The limits are charges for
+estimated peak memory, and a replica at the exchange's peak needs a small part of them.
+
+| Limit | GiB |
+| --- | --- |
+| Rounds of all homes | 2 |
+| Pledges that this home has accepted, with those that were in flight at the limit | 1.25 |
+| This organization's resources, pledges and commitments | 1.5 |
+| [Requests, responses and connections](../docs/api.md) | 0.5 |
+| Blocks in progress, closing, faulty homes' excess and garbage collection | The rest |
+
+A replica also compares the sum of these charges with its own heap. From 90% of the heap beyond 128 MiB, it answers `OVERLOADED` (429) to a new
+pledge, round or resource, and to a put that takes more memory. Repeats, withdrawals and responses still pass. Give an organization's replicas equal heaps.
+The API's pools shrink in proportion, to half of the heap that the charges leave, but no further than 64 MiB in total. Long polls have a fifth of that sum in addition. Their pool and that of connections
+also grow in proportion, up to fourfold: a heap of 2 GiB holds about 11,000 agents with two polls each.
+One call may exceed a shrunken pool, and others then get 429 until it ends. An export does that to all reads if the charges leave under 160 MiB.

@@ -104,7 +104,7 @@ The p99 halved, and still misses its target. Acknowledgement gained little, and 
 
 ## Runs during the work
 
-c0f5927 has [early requests](../docs/protocol.md#early-requests), and d7f4ea8 also has [early commits](early-commit.md). These are all
+c0f5927 has [early requests](early-requests.md#exact-rules-of-version-4), and d7f4ea8 also has [early commits](early-commit.md). These are all
 the runs, in order, on an earlier set of machines. Except in the last two, the driver had `-Xmn12g` and did not touch its heap at start.
 
 | Build | Run | Acknowledgement | Deadline-to-effect | Deadline-to-feed | CPU a pledge, ms | Stolen, % | Result |

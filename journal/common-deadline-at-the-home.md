@@ -73,3 +73,12 @@ opened stayed unused until the next block, which an idle home may not have for s
 | Probing a large audience for a round below its target | A fifth of the benchmark's rounds never meet it. Among 60 organizations that is 59 probes for 40 pledges |
 | Aborting hopeless rounds after the others | Their firm holds would then exclude other rounds' shared pledges |
 | Predicting the losers of a chain of contended rounds | Not attempted. `gridlock --adjacent 2` still resolves one round trip at a time |
+
+## Exact rules of version 4
+
+A deadline is **common** if the home knows 256 undecided rounds, of any home, that have it.
+
+- Its rounds ask every owner, the home included, 1 s early. Those that miss their target ask once they meet it.
+- The home probes each peer once more for all of them, 1.5 leads and at least 72 ms early.
+- A member without a pledge gets the outcome up to 400 ms later, but before the round's next message and before it settles.
+- A round that waited behind others for its first evaluation logs that time as `backlog_millis`. If it is then ready, it counts as ready since the deadline's first block.

@@ -41,3 +41,15 @@ behavior. `requires_resource` names no amount from which a default could come, a
 
 The solver's counters for a pledge and a resource now sum kW instead of members. With a threshold of 1 that is the same function, with the
 same steps, so version 1 needs no second solver.
+
+## Exact rules of version 4
+
+A decline is recorded even while the home has yet to answer the pledge, its withdrawal or its replacement. A pledge and its pending
+replacement are declined together, and the home applies the first report to both. The decline of a `PENDING` pledge is sent with its acceptance, before any vote, and a refusal releases its hold.
+
+An organization does not wait for that `Notice` if its own declines have made a condition false. It withholds an unissued effect, and gives the
+notice at once, with a lower bound as `remaining_kw`: the home's last figure, less the `conditional_kw` that precedes the `Outcome`, and its own declined or expired kW without a condition.
+For its conditions, a `condition_inputs` message, which no receipt shows, precedes its `Outcome`: the leaves of its conditions that
+were false at the decision, and the zone totals and participant count that they read. A loss that passes through another organization's
+condition comes only with the `Notice`. For an effect that is already issued, the organization evaluates only the round's total and
+its own pledges, once a block.

@@ -64,7 +64,7 @@ A high rate did not regress. With early requests, `troth bench steady --heap 4g 
 
 ## Design
 
-[docs/replication.md](../docs/replication.md#commit) has the rules and the safety argument.
+[docs/replication.md](#behavior-in-release-040) has the rules and the safety argument.
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -101,3 +101,25 @@ the majority would never have been counted, so the gate now releases the majorit
   while disks are healthy. It would have to hold back MicroRaft's acknowledgements and commits until the sync ends.
 - **A checkpoint's header** waits only for a digest that began 2 s earlier, and the leader postpones a checkpoint while its own write runs.
 - **Clients that prefer the leader** would save one hop of an acknowledgement, and move all API work to the busiest replica.
+
+## Behavior in release 0.4.0
+
+A follower does not wait for the leader to announce a commit. It counts the syncs itself:
+
+| Replicas | A follower hears of the syncs of | Hops from a proposal to its certificate |
+| --- | --- | --- |
+| 3 | The leader | 2: the append and the leader's report together, then the signatures |
+| 4 or 5 | The leader, and the previous connected follower in the order of their ids | 3 |
+
+The leader still counts the acknowledgements, and its commit index reaches any follower that lacks a report. That takes 4 hops,
+as it does during a change of the voters. Up to 3 appends to a follower are in flight; one that
+is further behind gets them in batches.
+
+These rules make an early commit as safe as the leader's:
+
+| Concern | Rule |
+| --- | --- |
+| A later leader must have the entry | A follower counts only an entry of the current term, which its own log holds, and needs a majority of the voters. Raft's election rule does not depend on who counts |
+| A replica reports a sync and then loses its disk | Every report names the leader's *session*, and only reports of one session count together. A replica draws a new *generation* when it starts and when it answers a recovery, and it counts or reports a sync only if its generation is the one with which the session began. So each other member of the majority synced the entry before it answered that replica's recovery |
+| The voters change | A follower counts only while its log has no uncommitted change. A later change has voters whose majorities meet the counted one, and the change after that needs the entry to be committed |
+| A read misses a block that only followers have committed | The leader answers a read's probe once it has committed every entry that it had when the probe arrived |

@@ -65,3 +65,13 @@ That takes the firm pledges' messages out of the burst (about 50,000 at the busi
 for locks, which removes the cost above. Shared pledges could then be asked with a lead that grows with the number of rounds due, since their
 votes would no longer have to be fresh. Also, each `Confirmed` causes an evaluation today, and so uses the block's timer budget, even when the round
 still awaits a vote.
+
+## Exact rules of version 4
+
+The home asks each owner one round trip before the deadline, so that it can decide in the deadline's own block.
+
+- It asks at most 1 s early. The lead is 9/8 of the smallest of its
+  last 16 round trips to that organization. A home that has measured none asks at the deadline.
+- The owner gets a probe, and a request for each claim's total, which follows later pledges, withdrawals and replacements.
+- A round that still misses its target probes its whole audience, if that has at most 16 members. A shared pledge that arrives in the last round trip still needs one for its grant.
+- An early report excludes no pledge. If it expected less than was requested, the home asks again after the deadline.

@@ -47,3 +47,21 @@ finish as they were admitted.
 
 One thing got stricter. A declined commitment stops blocking lower terms only until it is pruned, because the history
 does not separate declined energy. A decline can also arrive after the pruning.
+
+## Exact rules of version 4
+
+Committed capacity stays consumed for its window, even if the agent declines the effect. New resource terms are refused
+with `CAPACITY_IN_USE` if they are below what is held, granted, or committed and not declined. A refusal names up to 4
+of the rounds concerned. A budget that is added or lowered must also cover the past windows of its period, unless that has ended. One that
+is kept or raised causes no refusal.
+
+A timer prunes a commitment 1 to 2 minutes after its window ends, unless a live pledge overlaps it, and logs
+`commitments_pruned`. From then on, the resource refuses a pledge whose window starts before that end. The commitment's
+energy stays consumed, declined or not, but what is declined prevents no lower budget. It is kept for 31 days in totals for each quarter hour, so a budget that is added
+or moved later counts it exactly. Where the amount is unknown, the put gets `INVALID_STATE` with the time to use:
+
+- The period starts or ends inside a past quarter hour that had commitments with different windows, and the resource does not
+  have that budget already.
+- The period starts before the end of a commitment that rules version 1 pruned, which kept no energy. If version 1 accepted
+  such a budget, pledges in its period, and puts that lower it, get `INVALID_STATE` until an admin moves its start.
+  Until then, a shared pledge that version 1 admitted gets no grant either.

@@ -44,3 +44,18 @@ that rest on stale organizations. That also keeps the locks' release off the ext
 
 A healthy round sends nothing more (`asksNobodyTwiceInAHealthyRound`). A round that waits for its grace, or for a lock for longer than the
 bound, takes one more round trip.
+
+## Exact rules of version 4
+
+`Probe` carries its sender's block time, and `ProbeAnswer` repeats it. Neither names a round or logs an event. An organization sends a peer at most
+one probe a block, and none while that peer is overdue. `rtt` is the shorter of the last two round trips that do not overlap, initially 500 ms.
+While those two differ by over 1 s, each answer causes another probe.
+
+| A peer is | If |
+| --- | --- |
+| Overdue | An unanswered probe is older than `rtt` + 1 s on the running clock |
+| Late | It has owed an answer, and sent none, for over `max(100 ms, 2 rtt)` |
+| Fresh for a round | It is not late, and has answered a probe that was sent at most `rtt` + 1 s ago, and at most `max(100 ms, 2 rtt)` before the round became ready |
+
+While an owner that is not overdue owes a round its report or a fresh answer, the home keeps the other owners fresh, with at most one probe each in 50 ms.
+The home is always fresh. Each event whose rule read freshness logs every owner's last answer, its location and `rtt`.

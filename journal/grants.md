@@ -96,3 +96,18 @@ The mark also solves a case that the flag could not express: with two later roun
 
 `GrantOracle` recomputes every report by brute force after each block. `RandomGrantTest` feeds it arbitrary requests and outcomes of versions 1 to 4 on
 one resource, with schedules, energy budgets, firm holds, replacements, withdrawals, declines and puts.
+
+## Exact rules of version 4
+
+- A claim is `waiting` while its grant is below its request, for at most `timeout_millis`. After that it blocks and recalls nothing. A claim that does not
+  wait reports as `expected_kw` the share that a new request would get, so a parked round keeps its priority.
+- A timeout makes the resource's unanswered recalls `recall_overdue`. Such a grant counts before every share until its home answers with a request.
+  Its rivals thus recall other grants or park, and recall it again when that home returns.
+- Rounds of earlier versions come first. Their locks and queued requests count before every share, and their precommitted locks lower `attainable`.
+- A decline or a withdrawal leaves the grant, because an outcome that commits another pledge of the claim may be in flight. A decline marks as
+  much of the grant as the pledge had as **declined**. No other round ever gets those kW, and they prevent no lower capacity. The claim's own live pledges can still use them,
+  also after parking. A request consumes the declined kW beyond their total, and the outcome those that it does not commit. Lower limits remove those consumed kW first, as far as the live pledges would otherwise not fit.
+- A firm pledge and new limits must fit beside the grants. Views count a grant as `locked_kw`, and mark the earliest pledges that fit in it as `locked`.
+
+The home sends a request if it lowers an amount, changes the intent, answers an overdue recall, or asks for expected kW that no waiting request covers. An intent is advisory: rivals
+stop waiting or park because of it, but never abort. While a round is unparked, the home probes its owners every 500 ms, with each request, and when it becomes ready.

@@ -43,3 +43,25 @@ clocks are outside the fault model, but the manual says that the time steps only
 
 The time now stays on the monotonic clock while there are candidates on both sides of it.
 `ignoresTwoClocksThatStepInOppositeDirections` fails without that.
+
+## Behavior in release 0.4.0
+
+Each replica keeps an estimate of the time, which advances by its boot clock (`CLOCK_BOOTTIME`, which counts a suspension). It samples the
+members' wall clocks every second, and the leader every 250 ms. The estimate moves only if a majority of the clocks in one round of samples are
+ahead of it, or behind it. So a wall clock that steps or drifts neither moves nor stops block time, even with only 2 of 3 replicas running, and
+neither do clocks that are wrong one after the other. A replica more than 1 s from the estimate is an outlier.
+
+A boot clock can jump or stand still too. A leader can also have lost its majority unnoticed.
+It therefore samples the clocks once more for each block, after it has taken the inputs. It proposes the block when a majority agrees with its time to within 1 s, which
+adds one round trip.
+
+| Event | Reaction |
+| --- | --- |
+| A sample takes over 2 s plus 4 of the link's round trips | It is discarded |
+| A request takes over 1 s to reach a member whose reply confirms the block | The block's time is that member's reading less 1 s, which is later than the arrival of its inputs |
+| A wall clock has just moved ahead, and the first replies cannot tell a step from a pause | The leader waits up to 2 s for the other connected members |
+| For about 4 s, no confirmation has taken under 2 s | The replica is no successor, until its samples have been prompt for 3 s. A leader hands over after 8 s, if a successor exists |
+
+Where the running clocks cannot decide, the group proposes nothing until another replica starts or the wrong wall clock is corrected.
+With 2 of 3 running, that is so if one of them starts while the two wall clocks disagree, or if the wall and boot clocks of one
+jump or stand still together for over 1 s.

@@ -52,3 +52,25 @@ the paused organization, which suggests the clients' move to another replica.
 On an idle 32-vCPU machine with 4 organizations, e31e291 and 51ad6dc alternated three times. The slowest reply after a kill fell from
 640, 579 and 620 ms to 163, 136 and 149, and after a pause from 620, 624 and 621 to 574, 594 and 593. The 60 organizations were not
 measured again.
+
+## Behavior in release 0.4.0
+
+| Event | Reaction |
+| --- | --- |
+| No heartbeat for 400 ms (they are sent every 100 ms) | A follower starts an election. A pause of its own process counts as 150 ms at most. |
+| The leader's connection closes, as it does when its process exits | A follower starts an election after 10 to 40 ms. Replicas that still receive the leader's heartbeats refuse it. |
+| The leader's last 4 syncs each took over 50 ms, and 4 times as long as a follower's | It transfers leadership. |
+| The leader's archive is over 1,024 blocks behind a follower's | It transfers leadership. |
+| The leader needs over 2 s to certify what a follower has archived, or its clock is an outlier | It transfers leadership. |
+| A stream from a peer is congested, and the leader's round trips to all answering followers have grown with it | It transfers leadership, at most once in 5 minutes, and not in the first minute after it replaced another leader. |
+| For about 700 ms, acknowledgements wait behind the leader's own bytes, and the others are a majority | It steps down and discards those bytes, with the same two limits. |
+| A replica's execution lags or a store stalls for 1 s, or its clock is an outlier | It is *unfit*: only a leader that has left the key set transfers to it. |
+| A replica's syncs take over 50 ms, or its round trips over 100 ms | Its timeouts lengthen in proportion. A longer round trip counts after about 4 s, so a [sudden increase](sudden-round-trip-increase.md) can cause elections. |
+| An election fails twice | The candidate doubles its timeout, up to 4 times. |
+| Heartbeats wait behind a large message on a narrow link | The arriving bytes count as heartbeats. No batch or snapshot chunk is repeated while it is in flight. |
+| A sync stalls | The replica's traffic inside its organization waits with it, since they share a thread. After 2 s it is not ready, and refuses requests that need the log. |
+| A write or sync fails | The replica halts. |
+
+A linearizable read takes one round trip from any replica, and at most the rest of one commit. Concurrent reads share it. It fails with `UNAVAILABLE`
+within about 2 s if no leader confirms it, or 3 round trips if those take longer. A replica that reaches no majority asks the leader to confirm
+the read, after up to 100 ms.

@@ -58,3 +58,17 @@ That left out a shared pledge that version 3 counted, whose owner paused for 1.5
 A selection is cached until its limits change, but charged on every use. A replica that has restarted has an empty cache, and must fit the same rounds into a block.
 All rounds probe at multiples of 500 ms. With a phase for each owner, a round of 60 owners would be evaluated 60 times as often.
 A shared pledge is charged 256 bytes for its claim. That figure is computed from the fields, not measured.
+
+## Exact rules of version 4
+
+Grace runs on the **running clock**: block time, except that a leader change or a gap of over 1 s between blocks counts at most 250 ms. It never restarts.
+An unparked round causes a block every 500 ms, so an idle home is not mistaken for a paused one. Blocks [behind a stall](../docs/architecture.md) do not end a gap.
+
+These bounds limit the work of one block:
+
+| What | Bound | Beyond it |
+| --- | --- | --- |
+| Timer work per block | The block's `timer_work`, in pledges, plus 4 per offer or command in the block, with each round counted as 10 plus its pledges, or as one for each 128 bytes of its offers if that is more, and one for each 128 steps of its searches | The block spends up to as much again on the timers that became due last, first for rounds that share their deadline with the fewest. The others wait for the next block. One round's evaluation is never split |
+| Cancellations per block | 10,000 pledges, which count as timer work. One round is never split | `OVERLOADED` |
+| Grant work per block | 4,000 grants visited and reports, plus 4 per request in the block. A resource's pass is never split before 20,000 reports | Other resources' passes wait for the next block. After a pass over more than 4,000 grants, that resource's next waits 10 µs per grant |
+| Grant reports per block | 4 MiB, checked after each pass | The others follow in later blocks |

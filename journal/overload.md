@@ -62,3 +62,12 @@ No fix was attempted for these.
 - 900 clients that connected at once all exceeded their timeout of 2 s on 4 busy cores, and a probe lost 1 of 4 rounds. The TLS handshakes on the event loops are the probable cause.
 - 6,720 acknowledgements of pledges with the largest condition took 61 s. The limit on pages of decided rounds between two checkpoints probably sets that rate.
 - A capped round of 300,000 conditional pledges took 2.2 s to close, and a probe lost 2 of 8 rounds. Measured alone, compiling its conditions takes 0.3 to 0.6 s, and the cap rule 0.2 s.
+
+## Behavior in release 0.4.0
+
+| Excess | What happens |
+| --- | --- |
+| Pledges for one home | Each replica, and each stream of the Java SDK, keeps a window of them unanswered. It starts at 4,096, and follows the rate that adds 150 ms of latency. The rest wait, after 500 ms with the newest first. At a replica, tokens take turns, and a wait of 7 s ends with `OVERLOADED` |
+| Unary pledges over HTTP/2 | A replica's busy connections divide 1,024 streams, with at least 256 each, and the rest wait at the client. Other calls, and pledges that have waited 1 to 2 s, add streams, up to 10,000 a connection |
+| Long polls of the round feed | A replica answers 2,000 a second, and the others collect updates meanwhile. Filters take turns |
+| JSON bodies above 8 KiB | One thread parses them, and tokens take turns |

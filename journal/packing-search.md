@@ -59,3 +59,14 @@ Not tried: keeping a required pledge by propagation, and learning clauses.
 One resource whose capacity equals the target is subset sum. With conditions it is satisfiability, even for amounts of 1 kW: give each variable a resource that fits one of
 two pledges, give each clause a firm pledge with `any_of`, and let the target need them all. A complete search can therefore take exponential time unless P = NP, and it
 runs in the fold, so one round would stop its home. Refusing such pledges needs the same decision. What remains has a hundred or more pledges with random requirements.
+
+## Exact rules of version 4
+
+1. Drop the pledges that alone exceed their claim's limit, and solve. A divisible pledge must fit whole.
+2. If a claim still exceeds its limit, its pledges are **contested**. Search them depth first by (price, number), keeping each before dropping it, and take the first valid set.
+3. The search has 3 x 2^20 steps, and 16 for each pledge and condition node. After a third, it restarts with the required pledges first, then the largest, and its latest conflicts before both.
+4. If the steps run out, keep the pledges in price order while they fit. The decision then logs `search_limited`.
+
+The result is maximal, but need not be the largest or the cheapest. The search [solves thousands of contested pledges](#results), and its fallback retains
+whatever holds without contested pledges. The [cap rule](../docs/conditions.md#the-rule) runs on the result. If it releases a pledge that excluded another, the home selects again with
+that pledge last, up to 3 times, and takes a result that calls an excluded pledge without exceeding the cap further.

@@ -106,3 +106,31 @@ unlimited initial window is not honoured for it.
 
 The stampede test admits 3,749 pledges, against 939, and offers in flight survive a smaller heap. The remaining cost: after a heap has shrunk, the home accepts up to the earlier window
 beyond its budget, from each owner that has not yet heard of it. A retryable answer would avoid that, but a pledge would go from `REFUSED` to `ACCEPTED`. It has not run on real processes.
+
+## Behavior in release 0.4.0
+
+Between two organizations with rules version 3, the receiver limits what the sender has in flight. The sender answers excess pledges with `OVERLOADED` (429),
+which binds no name. The budget is the 90% threshold of the receiver's leader. Below 5 GiB, each peer's window is a 16th of the budget divided by the
+number of peers, and at least 64 KiB.
+
+| Input | In flight | Stops while |
+| --- | --- | --- |
+| Pledges | The window, and at most 256 MiB divided by the number of peers. A pledge counts about 500 bytes, and its condition [as at the home](../docs/limits.md#rounds). Among 60 organizations that is about 9,000 plain pledges, or 1,700 at a heap of 1 GiB, and half as many with a condition of two leaves | The home's budget, or the owner's share of 1 GiB, is spent. It resumes at 1 MiB free |
+| Announcements | The window, and at most 32 MiB divided by the number of peers. Twice that for a round that opens within 10 minutes of its deadline | The member is unreachable, its budget is spent, or rounds take half of it. A home may always announce 512 KiB of undecided rounds, which is 1,024 without an `audience` |
+
+From rules version 4, a home with 60% of its budget free makes the window for pledges four times as large, until 50% are left. It keeps that memory free, and accepts
+the pledges of an earlier, larger window, until the owner has acknowledged the reduction.
+
+A full window for announcements refuses no round. The home defers that member's announcements, and sends them by deadline when the window opens, or else
+with the outcome. Until then, the member cannot pledge to those rounds.
+
+As an owner's memory at a home runs out, it refuses some pledges early. A subject is *heavy* if its undecided pledges there take at least the average of the
+owner's subjects. A condition is *large* above 33 nodes, where a node with a name counts as 4.
+
+| Memory left | `OVERLOADED` for |
+| --- | --- |
+| Under a quarter | A heavy subject's large conditions |
+| Under a 16th | Every pledge of a heavy subject, and every large condition |
+
+Both need rules version 4. A round of version 3 gets `OVERLOADED` at a full window, and has none until its home has heard of a budget below 5 GiB.
+If either organization lacks version 3, a home without memory answers `ROUND_FULL` (409), and only the fixed limits bound announcements.

@@ -75,3 +75,40 @@ its first new block. The cost is that it can certify a few blocks before a peer'
 Tests failed, as they should, for: no grant check, halting on any later certificate, no majority test for being current,
 and both relay timeouts above. A slice that crosses a key epoch went unnoticed at first. The test delivered each block at
 once, and its second version started at sequence 0, where a slice carries the key history and verifies anyway.
+
+## Behavior in release 0.4.0
+
+In order of preference, a route is **direct**, **proxied** by one of the receiver's followers, or **relayed** by a third
+organization. Each stream has its own route, and a failed route never causes an election.
+
+| Event | Reaction |
+| --- | --- |
+| The receiver's leader changes | The new leader subscribes on the idle connection that each follower keeps to each peer |
+| The connection closes, or is silent or leaves a request unanswered for a heartbeat interval plus 200 to 400 ms | The leader also subscribes to the sender's other replicas, and through each follower's idle connection. It keeps the first route that is current, and probes better ones until one works |
+| The serving replica hears no majority of its group, lags it by two heartbeats, or cannot read its archive | It reports that it is not current; as above |
+| The serving replica reports messages, but sends none for 2 s | The receiver moves to another replica. The timeout doubles with each move, until the backlog has drained |
+| The leader's own link works again | The proxied route stays as a standby for 5 s, so an intermittent link delays a stream only once |
+| A slice is invalid | The receiver drops that subscription and avoids that replica for 1 s. Other streams continue |
+| The round trip is 60 ms or more, and the stream carries under 512 KiB/s | The receiver keeps a standby subscription to a second replica, through a follower if it can, and takes each slice from whichever delivers it first. A lost packet or one machine's failed link then delays nothing |
+| No direct or proxied route works for 1 s | The receiver asks other organizations to relay, and after 2 s each of their replicas |
+| A relay delivers nothing for 3 s | The receiver tries another, and doubles that timeout while a backlog remains |
+| That relay's bytes are still arriving | The receiver keeps it, unless another delivers a slice first during a trial of 1 s. The trial's window starts at 16 KiB, and its duration doubles with that timeout |
+| No route works for 3 s, or for 3 round trips if that is longer | New pledges to that home are refused as retryable |
+
+A slow route is not a failed one. Any received byte counts as progress, also at a proxy or a relay, and the timeouts grow
+with the round trip and with the gaps of a slow transfer, by up to 30 s. One route fetches a backlog; a probe of another
+fetches at most 16 KiB. A congested stream tries a second route at growing intervals, and keeps it while it delivers first.
+Another stream that stalls and resumes meanwhile may share the narrow link, so its timeouts grow by up to 10 s until that transfer ends.
+Beside a working relay, the interval between probes of others doubles from 0.4 to 12.8 s.
+
+An organization learns a peer's new members from that peer's stream. If it missed them, the peer sends its certified key
+history on its own subscription, so it is enough that one of the two knows a present member of the other, directly or
+through a relay. While a peer is `UNREACHABLE`, keep one replica that it knows: if both
+organizations replace all of theirs, only a relay can connect them again.
+
+A relay can neither read nor alter messages. It sees their count, size and timing, and can delay them. A route has at most
+one relay.
+
+For each relayed subscription the receiver generates an X25519 key, which it keeps only in memory. It signs a grant that
+names that key, the relay and the next 20,000 messages. The sender serves a relay only with such a grant, and encrypts each
+fragment to the key with HPKE (RFC 9180). No setting turns this off.

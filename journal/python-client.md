@@ -26,3 +26,21 @@ Each attempt opens a new TLS connection. By reasoning, not measurement: a kept c
 request and stays silent, which looks like the 5 s for which the server may hold a pledge. Telling them apart needs the Java
 SDK's concurrent probe, and so threads and a pool. The handshake serves as that probe, and an attempt that fails in it
 is known not to have been sent. The cost is a handshake per request, which suits an agent of a few resources.
+
+## Behavior in release 0.4.0
+
+A request is sent again unchanged, to the next replica and with backoff of at most 500 ms, until it has a definite result
+or `timeout` elapses (default 30 s). A long poll adds its `wait` to the timeout, and a retry waits only for the remainder.
+After a timeout, the next call starts at the next replica.
+
+Each attempt opens a new connection. A dead, paused or cut-off replica therefore fails the TLS handshake and costs at most
+`failover_timeout` (default 1 s). The
+price is a handshake per request, so use the [Java SDK](../docs/sdk.md) for high rates.
+
+While a response is late, the client probes `/health/ready` six times per `failover_timeout`. It moves on once another replica is ready, and this one is
+not ready, or silent for twice as long as the other took. With one URL, a silent replica costs 6 s plus the request's `wait`.
+
+A host's addresses are tried in turn, and one that drops packets costs each request `failover_timeout`.
+
+The client sends no token to a [removed replica](../docs/sdk.md#removed-replicas), which costs one more request every 30 s. Without a running majority it sends none at all,
+unless you pass `check_membership=False`.

@@ -52,3 +52,31 @@ Three replicas in one JVM with real threads and one shared disk, an in-memory ne
 
 The last row fell behind, with no election. It asks 600 MB/s of a disk on which `dd` with synchronous 2 MiB writes reached
 226 MB/s, so the disk is the likely limit; I did not confirm that on a faster one.
+
+## Behavior in release 0.4.0
+
+`raft/` in the data directory holds checksummed segments of about 8 to 16 MiB (`*.log`), and up to 64 retired ones that await
+reuse (`*.spare`). A start reads them from the device, because the page cache can hold data whose sync failed. It cuts the log at
+its first invalid record, and recovery supplies the rest. The segments after the cut are kept as `*.discarded`, which you can delete once
+the replica is ready.
+
+A start tells damage to the last acknowledged records from a torn write. The records between two syncs are a *batch*:
+
+| Batch | Syncs | If it is damaged |
+| --- | --- | --- |
+| Up to 128 KiB, once rules version 4 is active | 1, which also stores a copy at the head of the segment | The last two batches are read from their copies. Earlier damage counts as a lost disk |
+| Any other, and a segment's first | 2: the log, then its end in `raft/synced-end` | It counts as a lost disk |
+
+From version 4, each batch also starts a 4 KiB page, so a power loss that destroys the page being written spares all acknowledged records.
+
+A running replica that finds a damaged record rewrites its log from memory and its archive.
+
+Every 1,024 entries the log takes a snapshot: a manifest, and references to the committed blocks that this replica or a
+majority has not yet archived. A replica that lags further receives the snapshot from the leader, and older blocks from the others' archives.
+
+| Bound | Value |
+| --- | --- |
+| Block data cached on the heap | 16 MiB |
+| Block data in one message | 4 MiB, or one block |
+| Queue to one replica | 32 MiB; 16 MiB for commands and block transfers |
+| Received messages that wait for the disk | 32 MiB |

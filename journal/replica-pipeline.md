@@ -53,3 +53,25 @@ never twice at once. A new leader proposes a block at once, even an empty one, t
 Raft tells the pipeline only how far the log is committed, and the pipeline reads blocks when it has room. Pushing blocks
 would need an unbounded queue on a slow follower, since a majority certifies without it. With pulling, a restart, a slow
 follower and an empty disk are one code path that differs only in where a block is found: archive, log or another replica.
+
+## Behavior in release 0.4.0
+
+**Threads.** Propose and Raft run on the event loop that serves the connections inside the organization. The other stages
+share a pool with one thread each. While a stage's tasks take under 0.5 ms, it runs on the thread of the stage before it, so a
+small block wakes few threads. A profile by thread name is therefore exact only under load.
+
+**Common deadlines.** In the 5 s before one, the fold solves the home's rounds between blocks, and serializes their outcomes. The deadline's blocks use a result if
+every claim is granted and every owner is fresh. It is only a cache: no byte depends on it. The leader puts off a checkpoint within 500 ms of the deadline.
+
+About every 2 s, a checkpoint writes the changed state to RocksDB, after a random delay within that interval. The leader extends the interval to at most 6 s while its previous write runs.
+
+**Back pressure.** The pipeline pulls committed blocks from the log, so a slow replica falls behind on disk and not in
+memory. The leader stops proposing at 4 uncertified blocks (8 at full load, and 2 if full blocks take over 500 ms), its command queue then fills, and clients get a retryable 429.
+The queue is full at 8 MiB, or at 1 MiB once its oldest command has waited 500 ms.
+
+From rules version 3, two fields of a block keep one long task from making other rounds' pledges late:
+
+| Field | The leader sets it | Effect |
+| --- | --- | --- |
+| `behind_stall` | When the pipeline is full and committed, and it has executed no block for 100 ms. It then proposes waiting inputs every 50 ms, up to 200 blocks or 1 MiB | Each input gets a block time near its arrival. No undecided round is evaluated |
+| `timer_work` (in version 3, `throttles_timers`) | To 20,000 pledges, but to 1,000 while timers have a backlog, and a checkpoint is not stored after 2 s. Blocks without input are then 50 ms apart | It bounds the timer work, so that the next checkpoint stays small |

@@ -73,3 +73,35 @@ In simulation an erased replica recovers in a median of 61 to 98 ms, and at most
 
 A restart discards the acknowledgements in flight, so the leader sends one batch again. A group that restarts as a whole
 with a member dead waits for an operator, at any size.
+
+## Behavior in release 0.4.0
+
+A replica cannot tell that its disk is old, so every start is a recovery. The replica asks the others for their log
+positions, and is `RECOVERING` until its own log has reached them. It needs answers from a majority that
+does not include itself and has itself recovered, or from all the other replicas.
+
+| Replicas | One restarts while one is dead | The whole group starts, with empty or intact disks |
+| --- | --- | --- |
+| 3 or 4 | Waits, and the group has no majority | Needs every replica |
+| 5 | Recovers | Needs every replica |
+
+While a replica waits, `troth replica status`, and the 503 that a status request gets, name the replicas that have not answered. Start them if you can. Otherwise run
+`troth replica declare-disk-intact` for each waiting replica whose disk has lost nothing. Declaring an erased or restored
+disk intact can lose acknowledged data, and a replica that knows that its log was cut refuses the declaration.
+
+A log that a start finds empty, corrupt or shorter than the archive counts as a lost disk until the replica has recovered, across
+restarts too. No recovery ends on a log that lacks a certified block of an answering replica, even after a declaration: the
+replica waits for a leader to supply those blocks, or refuses the declaration if only an archive has them.
+
+The voters that an old or empty disk knows may have been replaced since. Four rules keep them from forming a second history:
+
+| Rule | What it stops |
+| --- | --- |
+| Each replica records the latest voters in `membership/`, both in its data directory and beside its `node.json`. The answers must also suffice for the most recent record that any answering replica has | Data directories that were erased or rolled back, however many |
+| The answers of all voters count only if a majority of them have kept their logs. Two of 4 suffice while no change of members is under way | Keys or records that were restored from a backup |
+| They do not count if a voter is on a new machine, with neither record. It joins a majority that has recovered, or else waits for a [declaration](../docs/operations.md#a-replica-waits-for-one-that-is-gone) | A reinstalled machine in place of the only member that knew of a replacement |
+| A first start needs an [operator's authorization](../docs/deployment.md#the-first-start) and every member of epoch 0, and none may have a log entry, a block or a record of one | An organization that starts its history again after losing every disk, or whose first members are installed again |
+
+One case cannot be detected from inside, because it equals a power loss: all members of an earlier epoch run at once with the membership records of that epoch,
+at least half of them with its disks too, and no current member reaches them. In a group of 3, that takes one machine snapshot, one member that
+was replaced while down, and one whose `membership/` was restored from a backup. So never restore that directory, and erase the keys of a replica that you retire, even a dead one.

@@ -34,3 +34,17 @@ has seen them.
 
 Version 1's state does not say who set the terms, and the log may be years long. The terms in force become the ceiling.
 If an agent had lowered them, an admin must put them again; if it had raised them, the ceiling is too high until then.
+
+## Exact rules of version 4
+
+An admin's terms are the resource's ceiling. An agent may put other limits (capacity, schedule and energy budgets), and
+gets `PERMISSION_DENIED` if:
+
+- its capacity is above the ceiling's at any instant, past or future;
+- one of its budgets lies within a period of the ceiling and has more energy; or
+- none of its budgets overlaps a budget of the ceiling that has not ended.
+
+The ceiling's budgets stay in force beside the agent's, so splitting or shifting periods gains no energy. An admin's put
+replaces both sets of limits, unless it differs from the ceiling only in `product`, `zone` or `agents`. Putting the ceiling
+unchanged therefore undoes the agent's limits. With a stale `if_version` that put gets `INVALID_STATE`, unless it repeats the
+admin's last put, which succeeds without a change.

@@ -99,3 +99,38 @@ Requiring a new probe after each `Applied` would add a round trip in which a par
 - A probe's age first ran on block time. After a 5 s pause of the home, every healthy peer was overdue, and a capped round called the home's expensive pledge. An organization's own
   outage no longer counts, and it produces a block every 500 ms while a peer can become overdue, so that idleness is not taken for an outage.
 - The owner's cancelled kW first changed with its resources' events. The test that rebuilds each actor from its own log failed, so the round now logs that amount.
+
+## Exact rules of version 4
+
+A committed pledge is **live** unless it is declined, has expired or has lost its condition. `assured` is `solve` of those whose acknowledgement reached the
+home before the window's end. If a live pledge is unacknowledged at the [timeout](../docs/api.md#warnings), the home sends `Warning` to itself and to each owner of a
+committed pledge. It has `assured_kw`, the unconfirmed organizations, and the receiver's pledges whose status has changed: to unacknowledged, at risk, cancelled or assured. A later change is sent after 100 ms, plus 10 µs a pledge.
+A warning delays no settlement: its timer is a row of its own, so the round can leave memory. The receiver logs one event, and derives the feed's entries from it.
+While the last warning counts an effect that the receiver has cancelled, its `assured_kw` is less by the same amount as the `remaining_kw` of an [own notice](../docs/protocol.md#declines-and-notices), or 0 if a stand-down is ordered.
+
+An owner probes the home of its committed pledges until that answers a probe from their window's end or later. The interval is at least 1 s. It is at most a quarter of the time since that home's
+last outcome or start, or until the next start. It is at most 8 s for 4 hours after a start, and then a sixteenth of the time since. A probe times out after `rtt` + 1 s, or 3 s if that is less. 2 s later, or at once in the last 5 s before a start,
+each of those rounds logs `home_reachability_changed`. It logs that again when the home answers within 3 s, or answers a probe from after the window.
+
+## Warnings in the API of release 0.4.0
+
+A warning cancels nothing. With `include_warnings=true`, a page also has up to 10,000 `warnings`, and one ends the `wait`. Apply them last: each
+replaces the previous one for its `effect_id`. A warning also has `round_id`, `resource`, `kw`, `window`, `target_kw`, `assured_kw`, and the first 8
+`unconfirmed_organizations`. An effect gets another when its reason, `stand_down_at` or that list changes, unless it is declined, has expired or has lost its condition.
+
+| `reason`, the first that applies | Meaning |
+| --- | --- |
+| `HOME_UNREACHABLE` | The home stopped answering before the window's end, or its answers take over 3 s, so no notice can arrive in time. Detection takes about 4 s, plus up to a quarter of the time since its last outcome or to the start, whichever is less. Within the window that addition is at most 8 s for 4 hours, and then a sixteenth of the time since the start. A shorter outage can pass without a warning |
+| `UNACKNOWLEDGED` | The home has no acknowledgement of this effect |
+| `CONDITION_AT_RISK` | The condition needs an effect that is not assured. A deferred effect gets this before it is issued |
+| `TARGET_AT_RISK` | `assured_kw` is below the target |
+| `STAND_DOWN` | A [stand-down](../docs/standby.md#stand-down) is scheduled. From then on every warning has `stand_down_at`, when the effect ends |
+| `CLEARED` | None of these applies any more. A notice still does |
+
+| Field of a finalized round | Meaning |
+| --- | --- |
+| `assured_kw` | Current at the home. In a list, and at another participant, it is that of the last warning, and absent if there was none. After that participant cancels an assured effect, it is a [lower bound](../docs/protocol.md#warnings) until the next warning |
+| `unconfirmed_organizations` | Those that the warning in force names |
+| `home_unreachable` | As the reason above |
+
+An organization without a committed pledge is not warned, unless it is the home.

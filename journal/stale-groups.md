@@ -70,3 +70,23 @@ lists and the latest key set does not. Reusing an id would undo all this, so the
 `SecondHistoryTest` plays each row, and commits two blocks at one height when it forges `disk_kept`. In the federation simulation,
 `outgrow_initial_members` plays the first two rows under load and other faults. The planted bugs `lost-disks-counted` and
 `host-record-ignored` each remove one of the two rules.
+
+## Behavior in release 0.4.0
+
+The Raft voters follow the latest certified key set, one change at a time. The leader first copies its log to a new member, which
+meanwhile counts in no quorum. The entry that then makes it a voter needs a majority of the new voters. So if one of three is dead, and its replacement
+restarts within the few round trips of that entry, writes wait for `troth replica declare-disk-intact`.
+A former member is removed once at least 3 voters, with a responsive majority and a majority that holds every block, remain without it. It then loses
+its leader, and its `wait_reason` says that the key epoch does not list it; stop it after that.
+
+A new replica starts with an empty disk and the ordinary federation file. It learns the current members from any replica
+that it reaches or that reaches it.
+
+The leader revokes a former member once it has left the voters and a majority has archived the blocks up to then. The group then drops
+everything that it sends, and sends it only heartbeats, although its TLS certificate is still valid. Another organization closes
+and refuses its connections once the new key set arrives on the stream, and takes nothing from them but a certified key history.
+A key set may list its id again only with a signing key
+that it had before.
+
+A replica that missed the return of members that it has revoked accepts a certified key history from them, and then trusts them again.
+Both sides need 0.3.0 or later for that.

@@ -43,3 +43,13 @@ before each signature. A stall after the signatures cannot be told from one afte
 [warns the dependents](silent-participants.md) in all of these cases, and before the start.
 
 I kept the decline beside the warning. Rounds of version 3 have no warning, and a decline cancels the dependents, which silence may not: an agent can deliver without acknowledging.
+
+## Exact rules of version 4
+
+An effect that is issued after its window began is marked `late`. One that is due after its window has ended is logged as
+`EXPIRED` and not issued, and the home treats it as declined.
+
+Both go by block time, and a stall can delay the block's certificate past the window's end. From rules version 3, each replica that
+executes an effect after its window reports that to the others. Once every quorum contains such a replica, no agent can have read the effect in time,
+and they decline it. That is an ordinary decline, with an empty `subject` and the reason `its block was certified only after its window had ended`.
+A replica reports no block that was committed before its process started, because it may have signed that block earlier.

@@ -104,3 +104,23 @@ And a lazy row read the store under the monitor that the copy needs, which would
 
 Packs are immutable and are each one entry of the sum, archive segments are files, and every reader of the history goes through `StateReader`, which may now block.
 So a store can keep only the hash index, at 11.4 bytes a name, and fetch packs and retired rounds from elsewhere without a change of the rules.
+
+## Behavior in release 0.4.0
+
+From rules version 4, a replica that starts more than 256 blocks behind, and lacks over half of the blocks, does not execute them. That is the case
+with an empty disk, after a corrupt state and after a restore. It continues from a checkpoint that the others retain:
+
+| Step | Verified by | After a crash |
+| --- | --- | --- |
+| Download the live state and the indexes | The [certified sum](../docs/formats.md#version-4), and a sum of the feeds and indexes that two sources share. A source that fails is left | Nothing has changed |
+| Install it, once the Raft log has committed its height. **Then vote, sign and serve** | Each later header equals the group's | The state is deleted, and the transfer starts again |
+| Meanwhile, read pledge names, retired rounds, full pages of pledges and energy history from the sources | Equal answers of two sources. Otherwise the read waits for the end of the next step | The same |
+| Copy those rows, and the feeds | The history's certified sum, and the feeds' shared sum | The same |
+| Fetch the skipped blocks, first those that a read needs | Hash chain, signatures, and content against header | It continues |
+
+Until both copies end the replica is not ready, every member's `complete_copy_count` excludes it, and a read that needs a missing block gets 503.
+It reports only the blocks before its gap as archived, so no log is truncated and no member removed on its account.
+
+Each block that reads the history costs the replica a few round trips during the copy. A source keeps the checkpoint's history across its own restarts, until the
+replica reports a complete copy or is removed. The replica exits with 75 if the sum is wrong, every source has lost the checkpoint, or all are silent for 30 s while another replica is connected.
+While no two replicas offer the same checkpoint, it executes blocks and asks again.
