@@ -47,3 +47,20 @@ On a shared 32-core AMD EPYC, last three of four runs:
 The packed sort was measured together with the extra passes, which that round does not need. The last row was measured
 before each pass got the whole step limit, which can at most double it. That change keeps a last pass from being cut short
 and winning with a total that one more step would have lowered.
+
+## The passes and searches of version 4
+
+If a pass ends above the cap, further passes follow. Pass `n`, counted from 0, starts `n / 2` pledges down the order and
+wraps around; an odd pass first treats every total above the cap in a condition as false. The first pass that fits the
+cap wins. If none does, pass 0 is repeated on each subset that meets the target, depth first and without the more expensive pledges
+first, for up to 200,000 further steps.
+
+Next, a table lists the totals that the confirmed pledges can reach, adding them from the cheapest up until one total fits. A pledge whose condition is false in that
+selection is excluded, and the table is built again. The tables have 3 million words of 64 totals in all, counted in the amounts' greatest common divisor. Without
+conditions, that finds any fit among 230 indivisible pledges under a cap of 800 MW, or ten times as many if all amounts are multiples of 10 kW.
+
+From rules version 4, the [selection's search](../docs/protocol.md#selection) follows, with the cap as the limit of all confirmed pledges. It runs on the set that pass 1 leaves
+8 to 16 average pledges above the cap, and then on all.
+
+If nothing fits, the first pass with the smallest total wins. The search counts steps, not time, so every replica and every replay
+gets the same result. The limit of the passes is 200,000 steps plus 16 for each pledge and condition node.

@@ -165,3 +165,15 @@ but later runs lost more and had no such tail.
 - **A home that falls behind asks again,** which adds waves of answers to the same queue. The slowest rounds' last request left 2.3 s after the deadline.
 - **The driver is part of the median.** It receives 750,000 outcomes at once, and the time from a participant's block to the driver is
   far larger in the burst than after it. The trace's `last_block` was added for this, because the driver cannot delay it.
+
+## The stages of `troth_stage_seconds`
+
+`troth_stage_seconds` is a histogram by `stage`. The stages from `wait` to `certify` are consecutive.
+
+| `stage` | On | From | To |
+| --- | --- | --- | --- |
+| `wait` | The leader | The arrival of a block's oldest command or slice, except slices that nothing waits for | The block's proposal |
+| `commit` | The leader | The proposal | The committed block enters the pipeline |
+| `execute` | All | That | The block is sealed |
+| `certify` | All | That | A majority's signatures are verified |
+| `slice_transit` | The leader | A peer proposes a block with closing messages, by the peer's clock | Its verified slice is queued here. This includes the peer's `commit`, `execute` and `certify` |

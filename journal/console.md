@@ -65,3 +65,77 @@ nothing. Data is now stale by age, and a decided round is read every second, bec
 Screenshots again found what the assertions missed. The pledge of a paused organization was a green "Committed" with "No
 response", although that organization had never heard the outcome. It is now "Unapplied". And the ellipsis of a long
 condition hid exactly its `min_kw`.
+
+## Behavior in release 0.4.0
+
+| Field | Accepted | Refused |
+| --- | --- | --- |
+| Target, cap | MW with up to 3 decimals: `800`, `12.5` | `1,200`, `800MWh`, `0` |
+| Time zone | An IANA name or `UTC`. Default: the zone in the top bar, which starts as the browser's | Abbreviations such as `BST` |
+| Times | `2027-03-21 14:05`, or `14:05` for today; seconds are optional | A time that a clock change skips or repeats. Enter a repeated one in UTC |
+
+A proposed time keeps its instant when you change the zone; a time that you typed keeps its text. A review step shows the amounts in kW and each time in both your zone and UTC. If the result of opening is unknown, send
+it again: one name opens one round. `grace` and `confirm_firm_pledges` keep their defaults; the [CLI](../docs/cli.md) sets them.
+The form also sets [standby, stand-downs and hard limits](../docs/standby.md). An operator can cancel a round until it is decided, and afterwards end it with "End round…".
+A round shows the energy that agents have reported. On a resource, "Report an outage…" ends everything that it has in a window.
+
+| Element | Meaning |
+| --- | --- |
+| Conditions hold | The MW whose [conditions](../docs/conditions.md) are true now. Shared pledges count here, but can still lose their capacity at closing |
+| Pledged | The MW of all live pledges, whatever their conditions. A pledge of another product, such as a line, adds to no total |
+| Closes in | By the home's clock, estimated from the replica's clock and its measured skew to the home. The browser's clock does not matter |
+| Remaining | After a decline or an expiry, the committed MW that still hold. A rules version 1 round does not track this, and says so. It is unknown if an own pledge is lost and the home is unreachable |
+| Lost in pledges that are not listed here | Away from the home, the rest of the difference between the committed and the remaining MW |
+| Assured | From rules version 4, the acknowledged MW whose conditions hold among acknowledged effects. A [warning](../docs/api.md#warnings) names the organizations that have not acknowledged. In a list, and away from the home, the figure is that of the last warning |
+| Waiting for | The organizations that owe a vote or a confirmation. Away from the home, it names the home |
+| Organizations | The MW that each has pledged, committed and kept, in all products, and whether it has confirmed the outcome |
+| Pledges | Each accepted pledge's [disposition](../docs/protocol.md#the-outcome), its reason and the response to its effect. After an abort, "Not counted" lists those that failed for a cause of their own |
+| Why | The logged cause, and every other part of the condition that the visible pledges and totals prove false, in an open round too. Zone totals are not checked. An own decline has its reason |
+| Dependencies | An arrow from each pledge to the pledges that its condition names, red if their amount is too small. After the decision, it starts from the pledges that did not count or were lost. Select a pledge for its whole condition and its neighbors |
+| Download bundle | At the home, a decided round's evidence for [`troth audit verify`](../docs/audit.md). Before the round is settled, `verify` needs `--allow-unsettled`, and the page says so |
+
+A resource's page shows its consumed, firm and shared capacity over time, its ceiling and its energy budgets. "Free" is the
+largest firm pledge that would be admitted for that whole interval; a running interval starts at the last block's time. To get that figure for
+another window, enter its start and end. "Holders" marks pending pledges and shared ones that no
+longer fit, and says what became of each commitment's effect.
+
+The console is plain ES modules in [`node`'s resources](../node/src/main/resources/dev/troth/node/console), with no build
+step, on the public [HTTP API](../docs/api.md). `main.js` renders the current page from its state, and `dom.js` patches the
+result into the document. The Content-Security-Policy allows no inline code, and no markup from strings.
+
+The `Console*Test` classes drive it in Chromium against real processes. They are skipped unless `chromium` and `chromedriver` are on
+`PATH`; on Debian, install `chromium` and `chromium-driver`.
+
+## Speed and limits
+
+Measured in headless Chromium against 3 organizations of 3 replicas on one 32-core machine that other work held at a load
+average of 40 to 53. The home had 50,000 open rounds, and half of the pledges had a condition. Each time runs from the
+navigation, click or keystroke to the rendered result.
+
+| Action | Runs | Median | Slowest |
+| --- | --- | --- | --- |
+| List rounds | 5 | 75 ms | 107 ms |
+| Open round of 10,000 pledges: totals | 5 | 78 ms | 133 ms |
+| The same: pledge table and graph | 5 | 366 ms | 654 ms |
+| Finalized round of 10,000 pledges: pledge table and graph | 5 | 391 ms | 530 ms |
+| Search those pledges | 5 | 28 ms | 37 ms |
+| Open round of 100,000 pledges: totals | 3 | 238 ms | 344 ms |
+| The same: the first 50,000 pledges | 3 | 2.1 s | 3.5 s |
+
+| What | Limit |
+| --- | --- |
+| A round's totals | Read every second; beyond 50,000 pledges, every second per 50,000 |
+| A round's pledges and responses | Read every second plus a second per 1,000 pledges, and again at the decision or a loss |
+| Pledges loaded | 50,000, then 50,000 more on request |
+| Dependency graph | 24 nodes |
+| Search in a list | The first 10,000 rounds or resources; beyond them, a lookup by id |
+| Deliveries, a resource with commitments, and decided rounds whose home is unreachable | Each visit reads the effect feed from its start, 10,000 effects a request |
+| A hidden tab | Reads nothing |
+
+## Focus and failures
+
+Every link, button and graph node is reachable with Tab and is activated with Enter. Focus moves to a new page's title, to
+a form's first invalid field, and to the selected pledge's node. The cancellation prompt starts on "Keep the round".
+The decline prompt is modal. Escape dismisses a prompt. In a narrow window, tables and charts scroll sideways.
+
+A read that hangs is reported 3 s after its result was due.

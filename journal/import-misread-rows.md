@@ -46,3 +46,16 @@ needs quotes unless the file shows that it has no thousands separators. Four cas
 A model that tested the operator's tools found that `40,000 kWp`, `40,000kVA`, `40,000*` and `40,000 (est.)` were still read as 40 kW. It also found that `a,1,200,000,org-01`
 was skipped as a row of organization `200`. The check now covers those units and notes, and a row that would be skipped although a later cell names this organization.
 Such rows need quotes. Five more cases of that test fail without the fix.
+
+## Behavior in release 0.4.0
+
+Save the sheet as CSV (RFC 4180) in UTF-8. Case, spaces and punctuation in titles do not matter, so `Capacity (kW)` works. Cells may
+be separated by commas, semicolons, tabs or bars. Titles above the header, empty rows and repeats of the header are skipped.
+A resource above the header, a different second header, a sum row and a row with more cells than the header are refused. Other
+columns are ignored and reported. A number may have thousands separators and a decimal point or comma. One that has two
+readings, such as `1,234` or MW with three decimals, needs `--decimal-mark '.'` or `--decimal-mark ','`. Scientific notation is refused, because
+spreadsheets round it when they save. Names follow the API's rule, `[A-Za-z0-9._-]{1,64}`.
+
+A row with all of the header's cells means what it says: `a,40,101` under `name,capacity_kw,zone` is 40 kW in zone 101. Quote a number that contains
+the separator. A row may omit its last cells, but is then refused if a comma between two digits may have shifted a known column. Floating-point residue,
+as in `1.2000000000000002` MW, is rounded away. To import a resource with the name of a sum, such as `Total`, write `org-02:Total`.

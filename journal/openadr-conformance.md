@@ -20,3 +20,22 @@ reach the handler, and that cancels running events ([openadr-events.md](openadr-
 
 `VenSessionTest.countsVersionsFromZeroAndListsAnActiveEventFirst` and `OpenAdrTest.answersRegistrationAndReportMessages` show it.
 `cancelsAbsorbedEventAndLogsNoAnswerToIt` pinned the old numbers, and now pins the new ones. There is no other cost.
+
+## Behavior in release 0.4.0
+
+- A body above 1 MiB, or above 2 KiB for each event of the largest distribution if that is more, gets HTTP 413. One with a DOCTYPE, more than 32 levels or invalid XML gets 406. A VEN may have 4
+  polls and 4 other requests in progress. Further ones get 503, and their `optOut`s are stored. Beyond 4 MiB of those at once,
+  they get 429 and are discarded.
+- If a file in `state_directory` is lost, old or corrupt, the adapter replays the feed and cancels every event that it may
+  have sent. Keep the file across an upgrade from a release before 0.3.0: if that release had missed several of a chain's over 8 declines
+  under rules version 1, or one of over 22, its id may be cancelled only by omission.
+
+`OpenAdrTest` runs the adapter between a test VEN and real replicas. The 2.0b schemas are not in this repository. With a
+copy of them, it also validates every message in both directions:
+
+```sh
+./troth test -Dtest=OpenAdrTest -Dtroth.openadr.schema=/path/to/oadr_20b.xsd
+```
+
+The adapter has also been run with the OpenLEADR 0.5.34 client: registration, report registration, overlapping and late
+effects, both answers, a lost cancellation, and restarts with an intact, old, corrupt or missing state file. It has not been run with a physical controller.

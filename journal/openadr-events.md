@@ -87,3 +87,71 @@ session replays the history, one chain of overlapping effects at a time, and can
 
 An effect that loses its condition is declined by the adapter. OpenADR has no way to say "your neighbor's line is gone", and
 the pledge's owner had said that it must not run without it.
+
+## Behavior in release 0.4.0
+
+An event is sent only after the organization has certified the effect, and the adapter has verified the home's signatures
+on the outcome. Its federation file must therefore list every home. If the receipt is withheld from its token, the outcome
+rests on the organization's word, and the comment has no hash.
+
+An effect whose outcome cannot be verified, or that was pledged while its resource had another product than the VEN's, is **withheld**. The other events are sent, and
+each distribution logs an error that names the effect and the cause. Correct the federation file or the configuration and
+restart. If the effect is still withheld when its window begins, the adapter declines it within about 15 s, with or without a poll, so
+that the pledges that rest on it get their notices.
+
+If the VEN may already have a withheld effect, it gets HTTP 503 instead, because omitting the effect would cancel it. That is so if the
+state file lists the effect as sent, or if it was acknowledged while the adapter was down. The 503 lasts only while the VEN misses
+nothing by it. From 5 minutes before another effect or a cancellation is due, the adapter declines the withheld effect and sends the events.
+
+An effect that is withheld at a start may have been sent even without either sign, if the VEN's answer was lost too. Every event that could have
+it is therefore cancelled when one of its effects is declined, or 5 minutes before one that is not withheld begins. The VEN may never have had
+that id.
+
+Upgrade the replicas before the adapter. It reads its earlier answers from the resource's [history](../docs/api.md), which release 0.3.0 does not
+list. With older replicas, a VEN that has an effect gets HTTP 503.
+
+An event is cancelled in five cases. Whatever remains of it is in the same distribution, under another id.
+
+- One of its effects is declined: by the VEN, through the API, or by the adapter because the pledge has lost its condition.
+  A [warning](../docs/api.md#warnings) or a round that only falls below its target cancels nothing, nor does the decline of another product's effect, or the adapter's
+  own decline of an effect that it never sent. The remainder's id has a suffix such as `~057d5da66b039986`.
+  If another client declines an unverified effect that the event lacks, the id changes only with the event's next change or a restart.
+  Under rules version 1 the suffix is a count, such as `~1`, and the remainder stays one event, with 0 kW in any gap.
+- The VEN's certificate is now configured for another resource. This needs the state file. If the VEN returns to its former
+  resource, those events are sent again under higher numbers.
+- A new effect joins it to an earlier event.
+- An effect that was decided before its window, and issued late, outlasts its first effect. The new id ends with a count, such as `~1`.
+- It is a chain of overlapping effects, and one of them ended before the previous UTC day began.
+
+Some VENs, such as OpenLEADR, keep an event that a distribution omits. A cancellation is therefore listed with the status
+`cancelled` in every poll until the VEN answers it or the event ends, across restarts too. Each repeat has a higher
+`modificationNumber`.
+
+**Every distribution lists all of the VEN's current events**, because a VEN treats an omitted one as cancelled. The adapter
+reads the feed to its end with a linearizable read for each request. If it cannot, for example without a quorum, it answers
+HTTP 503 after `--timeout`, and the VEN keeps what it has. A poll returns the events when they have changed, and otherwise every 15 s, in case
+a response was lost. A restart keeps the ids and modification numbers, and needs no new registration. Active events come first,
+except that one follows the cancellation of an event that it replaces.
+
+| Version of an event | `modificationNumber` |
+| --- | --- |
+| New; with another effect; cancelled for the first time | 0; then one more each time |
+| Older than the adapter's process, unanswered, and not in the state file | Its number of effects minus 1 |
+| Any other change of an event that is older than the adapter's process | At least the Unix time in seconds |
+| Repeated for want of an answer, encoded with changed settings, or any version after those | At least the Unix time in seconds |
+
+OpenADR asks for steps of 1. The larger steps keep a number from being used twice if the state file is lost or old.
+
+## The elements of an event
+
+| Element | Value |
+| --- | --- |
+| `eventID` | The effect's id |
+| `dtstart`, `duration` | The window in UTC, with both bounds rounded down to a second. A late effect keeps its window. One that has ended, or rounds to nothing, is not sent. |
+| Signal | Type `delta`, `powerReal` in kW. The `hertz` and `voltage` that the schema requires are 0. |
+| `eventStatus` | `far`, `active` or `cancelled`, by the majority of the replicas' clocks |
+| `createdDateTime` | When the round was decided |
+| `vtnComment` | The round's id, and the hash of the block header that certifies its outcome |
+| `eiTarget` | The `venID` |
+
+`signal_name` is `LOAD_DISPATCH` or starts with `x-`. OpenLEADR refuses a `vtn_id` that is all lowercase. A request that names another `venID` gets 452, and a signature on a request is ignored.

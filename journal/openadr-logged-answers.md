@@ -50,3 +50,23 @@ delivers, but does not answer a confirmation, has its effect declined. The reaso
   show which. The replay still tries every subset of up to 8 declines. With more, it tries those of up to 8 ended ones, and beyond that only what a restart would have forgotten.
 - If another client declines an unverifiable effect, the event is still replaced by one of equal content. A repeated decline logs nothing, so the adapter cannot
   add its reason. The [other designs](openadr-withheld-decline.md) still exchange that replacement for a wrong dispatch.
+
+## Behavior in release 0.4.0
+
+An event with an effect that has no logged answer is repeated every 15 s under a higher number, because some VENs answer each
+number only once. An answer to any of those numbers counts. An `optOut` that gets HTTP 503 is stored, and logged when the
+organization serves again, even after the window. An answer covers every interval of its version: with OpenLEADR, set `on_update_event`, whose default
+repeats the earlier answer without showing the application the new intervals.
+
+The logged reason of each answer names its `eventID` and `modificationNumber`. If the state file lacks a version, the adapter derives its
+effects from those reasons and the feed. An `optIn` to an ambiguous version gets 450. An `optOut` declines the effects that the version
+certainly had.
+
+Where the log leaves a doubt whether the VEN delivers an effect, even an acknowledged one, its event is repeated under new numbers. The VEN's
+next answer counts. Without one, the adapter declines the effect:
+
+| Doubt | Declined |
+| --- | --- |
+| An `optOut` may have covered the effect | Once it has begun and 45 s have passed, or once it has ended |
+| The id was cancelled or has ended before, and some VENs ignore such an id. For example, the VEN returned to its former resource. | 45 s after it was sent again, once the event has begun and was sent three times, or the effect has ended |
+| The same holds only if both the state file and the federation file are old: a withheld effect would replace the event | Likewise, after 5 minutes |

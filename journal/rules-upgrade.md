@@ -51,3 +51,16 @@ remove that, but version 1 must keep it, so the code would have three paths in p
   activations, and 3,440 version 1 rounds that opened in version 2 blocks. Each of four planted bugs fails within the first 9 seeds.
 - `tools/upgrade-check`: 5 organizations of 0.1.0, about 400 pledges/s, and 19 restarts, on a busy shared machine. Two runs passed, with
   100,200 and 110,384 accepted pledges. The slowest acknowledgement took 0.70 and 1.40 s.
+
+## How version 1 differs from version 2
+
+A round of version 1 also has no `Confirm`, `Activated`, `Notice`, hashes or `min_kw` in a condition, and takes a decline only after
+its outcome. Only in a version 3 block does it expire with its window, and does a participant report an expired or withheld effect,
+which it does as `DECLINED`.
+
+A home at version 1 or 2 activates an effect of such a round even if it rests on a declined pledge. A home at version 3 names it in
+`Activate.lost_numbers`, and the owner declines it. If the owner lacks version 3, the `Activate` waits until one margin after the window's end.
+
+In a version 1 block, the logs of a resource and a participation omit some facts, such as a pledge's window. The first
+block of version 2 therefore logs the state of every resource, and of every unfinished round with its pledges. That block
+takes about 3 µs and 80 bytes for each pledge.

@@ -69,3 +69,18 @@ Silence was known only from effects, so such an owner counted as healthy. Its pl
 | **Probe before a call under `max_kw`** | That call and the notice take a round trip longer, or about 1 s longer beside a stopped owner |
 
 An overdue owner is still called last: omitting it would make a notice final because of a pause of 2 s.
+
+## Behavior in release 0.4.0
+
+The home **expects** each effect that is not declined, expired, lost, deferred or silent, and whose condition holds among the expected ones. If these miss `target_kw`, it calls standby:
+
+1. It takes the shortest prefix of the merit order that restores the target, and lowers its last pledge as far as `min_kw` allows. The rest of that pledge is released.
+2. If no prefix does, it calls every pledge whose condition holds, unless the round stands down.
+3. Owners that have a silent effect and have reported nothing come last. No other owner's pledge is called on a condition that needs theirs.
+4. Pledges that would exceed `max_kw` are lowered or skipped. If that misses the target, the home tries again without each subset of the first 8 pledges, and takes the largest total.
+   After 2 million solver steps it omits only prefixes.
+
+With `max_kw` a call cannot be made good, so the home first probes the owners, unless `confirm_firm_pledges` is false. The call and the notice wait one more round trip, or until
+a stopped owner is [overdue](../docs/protocol.md#freshness). An overdue owner is called only once no other has standby.
+
+A call precedes the notice, so an owner anticipates that notice only for a condition that names its own pledges or resources.

@@ -88,3 +88,21 @@ noisily after a copy that changed them. A long-running launcher stops passing th
 Recording takes 50 to 70 s on the busy machine. Only an explicit `troth build` does it, so the build before each command and
 the tests are no slower. The release archive cannot ship a cache, which is valid for one build of the JDK only. Under systemd
 a second unit records it in the background, because a step before the start would delay a replica after every JDK update.
+
+## The caches in release 0.4.0
+
+`troth build` runs a temporary cluster on loopback ports for about a minute, with up to 4 GB of memory, and records two
+ahead-of-time caches of the JVM: one for replicas and one for short commands. They hold loaded classes and method profiles,
+but no machine code, so they suit any processor. They take 140 MB. Everything works without them, but starts more slowly.
+
+| Installation | Recorded by | Directory |
+| --- | --- | --- |
+| Checkout | `./troth build` | `cli/target/lib` |
+| Release archive | `troth build` | `lib/current` |
+| systemd | `troth-cache.service`, in the background when the replica starts, for its next start | `/var/cache/troth` |
+
+A cache's name is a hash of the jars, the JDK's release and the built-in JVM options, so an outdated cache is never used.
+A cache that does not match its checksum is ignored with a message, and the next `troth build` replaces it.
+Record the caches again after an upgrade of Troth or Java. To have them at the first start after an upgrade, run
+`systemctl start troth-cache` before `systemctl restart troth`. With ZGC or a heap above 31 GiB, the JVM reports that it
+cannot use the cache, and continues.

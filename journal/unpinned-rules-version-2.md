@@ -22,3 +22,15 @@ simulation, every sixth seed starts at version 2, and a replica may skip a relea
 now sets `max_rules_version` in a cluster of release 0.2.0, which had written no limit because 2 was its newest version.
 
 **Cost.** About 730 KB of fixtures, and 13 s of tests on a busy 32-core machine.
+
+## How version 2 differs from version 3
+
+Retries and `condition_inputs` need version 3
+only at the home and at the owner concerned.
+
+| Version 2 | Differences |
+| --- | --- |
+| Round | The decline of a pledge with a pending change is sent only once the home has refused the change or has closed the round |
+| Block at the home | It has no retry, no reassignment and no `condition_inputs`, asks for `IDLE` pledges in any order, fires timers only in order, and reserves no rounds for other subjects. It keeps no margin before the window's end, ends no wait early, and keeps the locks outside `possible`. An answer has no lifetime, and silence counts from the `Confirm` alone. After the decision, it sends no `Confirm` while one is awaited. A reason can count `UNCONFIRMED` pledges, and the cap rule searches no subsets |
+| Block at a participant | A pledge is admitted however soon its window ends. An early request can be `TAKEN`. A decline gets `UNAVAILABLE` while something is pending. An effect is issued even if it requires the organization's own declined pledge. An error can show the state of another agent's pledge, and a condition can name a pledge whose replacement was withdrawn |
+| Resource | Every stale put of the ceiling succeeds without a change. A put tests only the budgets that a held or unended window overlaps, with declined energy that was pruned. Lock requests compete throughout a budget period, and are granted even if version 1 discarded some of its energy |

@@ -7,7 +7,7 @@ import java.util.function.ObjLongConsumer;
 
 /** Times the stages that an input and its block pass, for an operator's metrics. Thread-safe. */
 public final class StageTimer {
-    /** docs/monitoring.md defines each. */
+    /** journal/closing-trace.md defines each. */
     public enum Stage {
         SLICE_TRANSIT,
         WAIT,
