@@ -161,3 +161,30 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, certificate: replica, severity: warning}
             exp_annotations: {summary: The replica certificate of a expires in 59d 23h 59m 0s}
+
+  - name: a disk alerts below a tenth of its size
+    interval: 1m
+    input_series:
+      - {series: 'troth_disk_free_bytes{instance="a"}', values: 100 100 50x3}
+      - {series: 'troth_disk_size_bytes{instance="a"}', values: 1000x5}
+    alert_rule_test:
+      - {alertname: TrothDiskSpaceLow, eval_time: 1m, exp_alerts: []}
+      - alertname: TrothDiskSpaceLow
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: a has 5% of its disk free
+              description: A replica halts when its disk is full, and the disks of a group fill at the same rate.
+
+  - name: a disk alerts if it fills in 10 days, and not if it fills in 100
+    interval: 5m
+    input_series:
+      - {series: 'troth_disk_free_bytes{instance="a"}', values: 2880-1x96}
+      - {series: 'troth_disk_free_bytes{instance="b"}', values: 28800-1x96}
+    alert_rule_test:
+      - alertname: TrothDiskFilling
+        eval_time: 8h
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The disk of a will be full within 14 days}

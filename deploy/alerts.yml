@@ -153,3 +153,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: TrothDiskSpaceLow
+        expr: troth_disk_free_bytes / troth_disk_size_bytes < 0.1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
+          description: "A replica halts when its disk is full, and the disks of a group fill at the same rate."
+
+      - alert: TrothDiskFilling
+        expr: predict_linear(troth_disk_free_bytes[6h], 14 * 86400) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 14 days"

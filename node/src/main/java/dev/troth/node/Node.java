@@ -6,6 +6,7 @@ import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaFiles;
+import dev.troth.node.process.DiskMetrics;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
@@ -23,6 +24,7 @@ import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +102,9 @@ public final class Node {
         try (ApiServer _ = ApiServer.start(
                 loaded.service(),
                 loaded.replica().getStageTimer(),
-                new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
+                List.of(
+                        new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
+                        new DiskMetrics(files.getDataDirectory())),
                 identity,
                 config.getApiListenAddress())) {
             LOGGER.info(

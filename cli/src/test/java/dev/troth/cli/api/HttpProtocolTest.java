@@ -67,6 +67,13 @@ class HttpProtocolTest {
                 .contains("troth_certificate_expiry_time_seconds{certificate=\"ca\"} ");
     }
 
+    @Test
+    void reportsTheSpaceOfTheDataVolume() {
+        assertThat(client.get("/metrics").getText())
+                .containsPattern("\ntroth_disk_free_bytes [1-9]")
+                .containsPattern("\ntroth_disk_size_bytes [1-9]");
+    }
+
     /** Returns all that the server sends before it closes the connection. */
     private String sendRequest(String head) throws IOException {
         URI url = URI.create(client.url());

@@ -61,7 +61,7 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(
             TrothService service,
             StageTimer stageTimer,
-            MeterBinder certificateMetrics,
+            List<MeterBinder> meterBinders,
             TlsIdentity identity,
             String listenAddress) {
         HttpServerOptions options = createOptions(identity);
@@ -86,7 +86,7 @@ public final class ApiServer implements AutoCloseable {
                 .withTransport(new LimitedTransport(limiter))
                 .build();
         PrometheusMetrics metrics = new PrometheusMetrics();
-        metrics.addMeters(certificateMetrics);
+        meterBinders.forEach(metrics::addMeters);
         stageTimer.setListener(metrics.createStageRecorder());
         Set<StreamLimit> busyConnections = ConcurrentHashMap.newKeySet();
         Supplier<Deployable> listener = () -> _ -> Future.all(addresses.stream()
