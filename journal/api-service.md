@@ -120,3 +120,5 @@ A request for an unknown round asks the home for its announcement, and waits 1.5
 `UNKNOWN_ROUND`. That is `retryable` except at the round's home, because the announcement may be late.
 
 A resource's view has up to 1,000 holders and 1,000 intervals, and fewer intervals if shared pledges have more than 500 different windows. A page of active effects has at most 100.
+
+A leap second is read as `59.999`, and responses use `Z`. A replica that has not been up to date with a leader for 5 s ends `WatchOutcomes` with `UNAVAILABLE`. A path without the requested method gets 405.
