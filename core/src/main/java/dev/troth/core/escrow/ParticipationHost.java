@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -214,13 +215,25 @@ public final class ParticipationHost {
 
     /** Returns whether so many undecided rounds, of any home, have this deadline that closing them takes several blocks. */
     public boolean isCommonDeadline(long deadlineMillis) {
+        return findCommonDeadline(deadlineMillis, deadlineMillis).isPresent();
+    }
+
+    /** Returns the first {@linkplain #isCommonDeadline common deadline} from {@code minMillis} to {@code maxMillis}. */
+    public OptionalLong findCommonDeadline(long minMillis, long maxMillis) {
+        long previousMillis = minMillis;
         int roundCount = 0;
-        for (Participation round : getUndecidedFrom(deadlineMillis)) {
-            if (round.getTerms().getDeadlineMillis() != deadlineMillis || ++roundCount == minCommonDeadlineRoundCount) {
+        for (Participation round : getUndecidedFrom(minMillis)) {
+            long deadlineMillis = round.getTerms().getDeadlineMillis();
+            if (deadlineMillis > maxMillis) {
                 break;
             }
+            roundCount = deadlineMillis == previousMillis ? roundCount + 1 : 1;
+            if (roundCount == minCommonDeadlineRoundCount) {
+                return OptionalLong.of(deadlineMillis);
+            }
+            previousMillis = deadlineMillis;
         }
-        return roundCount == minCommonDeadlineRoundCount;
+        return OptionalLong.empty();
     }
 
     /** Returns the estimated memory of the undecided rounds, without pledges. */

@@ -52,6 +52,7 @@ public final class StateMachine {
     // The fold's state.
     private final ResourceViewCache resourceViews = new ResourceViewCache();
     private final DecisionPreparer decisionPreparer = new DecisionPreparer();
+    private final CommonDeadlineMonitor deadlineMonitor = new CommonDeadlineMonitor();
     private Actors actors;
     private long timeMillis;
     private long leaderTerm;
@@ -125,7 +126,7 @@ public final class StateMachine {
                 pledges.warnings(),
                 actors.participations.endBlock(),
                 getNextTimerMillis(),
-                actors.rounds.getCommonDeadlines().getNearestMillis(timeMillis),
+                deadlineMonitor.findDeadlineMillis(actors.participations, timeMillis),
                 actors.rounds.getScheduler().listNextTimersMillis(),
                 nextKeySet,
                 actors.getChargedBytes(),

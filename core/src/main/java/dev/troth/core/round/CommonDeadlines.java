@@ -42,17 +42,6 @@ public final class CommonDeadlines {
         return !startMillisByDeadline.isEmpty() && startMillisByDeadline.containsKey(deadlineMillis);
     }
 
-    /** Returns the deadline that is nearest to {@code nowMillis}, or 0 if there is none. */
-    public long getNearestMillis(long nowMillis) {
-        long nearestMillis = 0;
-        for (long deadlineMillis : startMillisByDeadline.keySet()) {
-            if (Math.abs(deadlineMillis - nowMillis) < Math.abs(nearestMillis - nowMillis)) {
-                nearestMillis = deadlineMillis;
-            }
-        }
-        return nearestMillis;
-    }
-
     boolean hasPassedDeadline(long nowMillis) {
         return startMillisByDeadline.floorKey(nowMillis) != null;
     }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param notices in the order of their events; in the feed, they follow the effects of the same block
  * @param warnings in the order of their events; in the feed, they follow the notices of the same block
  * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
- * @param commonDeadlineMillis the common deadline of this home's rounds that is nearest to the block, or 0
+ * @param commonDeadlineMillis a common deadline that is imminent or still has many undecided rounds, or 0; only a
+ *     hint for scheduling, which may differ between replicas
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
  *     work bound left a due timer unfired
  * @param roundTimersMillis the first few distinct due times of rounds after {@code timeMillis}, in ascending order

@@ -132,6 +132,44 @@ class CommonDeadlineTest extends Scenario {
         assertThat(getRound("north", "home:r0").getRemainingKw()).isEqualTo(20);
     }
 
+    @Test
+    void reportsTheDeadlineUntilItsRoundsAreDecided() {
+        federation.runUntil(DEADLINE - 6_000);
+        assertThat(getReportedDeadlineMillis()).isZero();
+
+        federation.runUntil(DEADLINE - 2_000);
+        assertThat(getReportedDeadlineMillis()).isEqualTo(DEADLINE);
+
+        federation.runUntil(DEADLINE + 499);
+        assertThat(getReportedDeadlineMillis()).isEqualTo(DEADLINE);
+
+        federation.runUntil(DEADLINE + 500);
+        assertThat(getReportedDeadlineMillis()).isZero();
+    }
+
+    @Test
+    void reportsAnotherHomesDeadlineForAtMostSixSeconds() {
+        federation.executeCommands(
+                "east",
+                OPERATOR,
+                IntStream.range(0, EMPTY_ROUND_COUNT + ROUND_COUNT)
+                        .mapToObj(index -> createOpen(
+                                "east:empty" + index, createRoundTerms(1).addAudience("home")))
+                        .toList());
+        federation.runUntil(DEADLINE - 1);
+        federation.pause("east", DEADLINE + 10_000);
+
+        federation.runUntil(DEADLINE + 5_500);
+        assertThat(getReportedDeadlineMillis()).isEqualTo(DEADLINE);
+
+        federation.runUntil(DEADLINE + 6_200);
+        assertThat(getReportedDeadlineMillis()).isZero();
+    }
+
+    private long getReportedDeadlineMillis() {
+        return federation.executeCommands("home", ADMIN, List.of()).commonDeadlineMillis();
+    }
+
     private void decideWithoutACheckpoint() {
         federation.runUntil(DEADLINE - 1);
         federation.disableCheckpointsUntil(DEADLINE + 1_000);

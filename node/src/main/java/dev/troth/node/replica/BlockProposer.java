@@ -416,9 +416,9 @@ final class BlockProposer {
         if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
             block.setPledgeMemoryGib(memorySetting.selectGib());
         }
-        long deadlineDistanceMillis = Math.abs(sealed.commonDeadlineMillis() - environment.getWallMillis());
         if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())
-                && !current.checkpointPacer.yieldsToDeadline(nowNanos, deadlineDistanceMillis)) {
+                && !current.checkpointPacer.yieldsToDeadline(
+                        nowNanos, environment.getWallMillis(), sealed.commonDeadlineMillis())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
             block.setCheckpoint(true);
         }

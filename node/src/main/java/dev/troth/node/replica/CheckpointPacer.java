@@ -13,7 +13,12 @@ final class CheckpointPacer {
     /** Bounds the changes in memory. Beyond it, {@link CheckpointWriter#isBehind} makes execution wait for the store. */
     private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(6).toNanos();
 
-    private static final Duration DEADLINE_MARGIN = Duration.ofMillis(500);
+    /** Closing begins 1 s before a common deadline, and the last write should have ended by then. */
+    static final Duration DEADLINE_LEAD = Duration.ofMillis(1_500);
+
+    /** Bounds the changes in memory, and the blocks that a restart executes, if common deadlines follow each other. */
+    private static final long MAX_YIELDING_INTERVAL_NANOS =
+            Duration.ofSeconds(8).toNanos();
 
     /** 0 until the term's first block, which is always a checkpoint. */
     private long lastHeight;
@@ -26,11 +31,16 @@ final class CheckpointPacer {
         return lastHeight == 0 || nowNanos - lastNanos >= intervalNanos;
     }
 
-    /** Returns whether a due checkpoint should leave the processors to a common deadline that is {@code distanceMillis} away. */
-    boolean yieldsToDeadline(long nowNanos, long distanceMillis) {
+    /**
+     * Returns whether a due checkpoint should leave the processors to a common deadline.
+     *
+     * @param deadlineMillis a common deadline that is imminent or still has many undecided rounds, or 0
+     */
+    boolean yieldsToDeadline(long nowNanos, long wallMillis, long deadlineMillis) {
         return lastHeight != 0
-                && distanceMillis < DEADLINE_MARGIN.toMillis()
-                && nowNanos - lastNanos < MIN_INTERVAL_NANOS + 2 * DEADLINE_MARGIN.toNanos();
+                && deadlineMillis != 0
+                && deadlineMillis - wallMillis < DEADLINE_LEAD.toMillis()
+                && nowNanos - lastNanos < MAX_YIELDING_INTERVAL_NANOS;
     }
 
     /** Returns whether the next checkpoint waits for the store. */

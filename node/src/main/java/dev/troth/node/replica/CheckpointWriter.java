@@ -80,10 +80,13 @@ final class CheckpointWriter {
 
     private void scheduleWrite(Write write, long commonDeadlineMillis) {
         long height = write.checkpoint().getHeight();
+        long untilClosingMillis = commonDeadlineMillis == 0
+                ? -1
+                : Math.max(
+                        0,
+                        commonDeadlineMillis - CheckpointPacer.DEADLINE_LEAD.toMillis() - environment.getWallMillis());
         long delayNanos = jitter.drawDelayNanos(
-                write.checkpoint().getSourceCount(),
-                environment.getMonotonicNanos(),
-                commonDeadlineMillis - environment.getWallMillis());
+                write.checkpoint().getSourceCount(), environment.getMonotonicNanos(), untilClosingMillis);
         runDelayedWrite(height);
         delayedWrite = write;
         if (delayNanos == 0) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointPacerTest {
     private static final long START_NANOS = -1_000;
@@ -39,16 +41,21 @@ class CheckpointPacerTest {
         assertThat(isDue(6_000, /* storedHeight= */ 4)).isTrue();
     }
 
-    @Test
-    void yieldsToANearDeadlineForAtMostOneSecond() {
+    /** The rows are no deadline, a distant one, an imminent one, one with undecided rounds, and the longest interval. */
+    @ParameterizedTest
+    @CsvSource({
+        "2000, 0, false",
+        "2000, 101500, false",
+        "2000, 101499, true",
+        "7999, 95000, true",
+        "8000, 100000, false"
+    })
+    void yieldsToACommonDeadlineForABoundedTime(long elapsedMillis, long deadlineMillis, boolean expected) {
         pacer.onProposed(0, 10);
 
-        assertThat(pacer.yieldsToDeadline(2_999_000_000L, /* distanceMillis= */ 499))
-                .isTrue();
-        assertThat(pacer.yieldsToDeadline(2_999_000_000L, /* distanceMillis= */ 500))
-                .isFalse();
-        assertThat(pacer.yieldsToDeadline(3_000_000_000L, /* distanceMillis= */ 0))
-                .isFalse();
+        assertThat(pacer.yieldsToDeadline(
+                        Duration.ofMillis(elapsedMillis).toNanos(), /* wallMillis= */ 100_000, deadlineMillis))
+                .isEqualTo(expected);
     }
 
     private boolean isDue(long elapsedMillis, long storedHeight) {
