@@ -58,6 +58,11 @@ public final class InMemoryFederation {
         getOrganization(organizationId).addCommand(caller, command.build());
     }
 
+    /** The organization executes no block before {@code resumeMillis}, and keeps its inputs until then. */
+    public void pauseOrganization(String organizationId, long resumeMillis) {
+        getOrganization(organizationId).pauseUntil(resumeMillis);
+    }
+
     /**
      * Gives a block to each organization that has an input or a due timer.
      *

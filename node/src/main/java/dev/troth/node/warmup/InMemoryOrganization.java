@@ -36,13 +36,20 @@ final class InMemoryOrganization {
     private static final int MEMBER_COUNT = 3;
     private static final int SALT_SEED_SIZE = 16;
     private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
-    private static final long MAX_CHARGED_BYTES = new HeapBudget(8L << 30).getMaxChargedBytes();
+    private static final long CLOSING_LEAD_MILLIS = 500;
+
+    /** A small heap narrows the flow-control windows, so the organizations use both sizes. */
+    private static final List<Long> HEAP_SIZES_BYTES = List.of(2L << 30, 8L << 30);
+
+    /** Below a leader's, so that a market of a few hundred rounds a home leaves a backlog of timers. */
+    private static final int TIMER_WORK = 2_000;
 
     private final String id;
     private final RandomGenerator random;
     private final List<SigningKey> keys;
     private final StateStore store;
     private final BlockExecutor executor;
+    private final long maxChargedBytes;
     /** The batches that are not urgent wait here, by receiver, for one that is. */
     private final Map<String, Slice> heldSlices = new TreeMap<>();
 
@@ -51,6 +58,9 @@ final class InMemoryOrganization {
     private long nextTimerMillis = Long.MAX_VALUE;
     private long checkpointMillis;
     private long storedHeight;
+    private long resumeMillis;
+    /** As a leader does, the organization then postpones its checkpoint. */
+    private boolean isClosing;
 
     /** The keys derive from {@code id}, and so are not secret. */
     InMemoryOrganization(String id, StateStore store) {
@@ -60,7 +70,9 @@ final class InMemoryOrganization {
         keys = Stream.generate(() -> SigningKey.generate(random))
                 .limit(MEMBER_COUNT)
                 .toList();
-        executor = BlockExecutor.load(store);
+        long heapBytes = HEAP_SIZES_BYTES.get(Math.floorMod(id.hashCode(), HEAP_SIZES_BYTES.size()));
+        maxChargedBytes = new HeapBudget(heapBytes).getMaxChargedBytes();
+        executor = BlockExecutor.load(store, maxChargedBytes);
     }
 
     Organization toProto() {
@@ -105,12 +117,15 @@ final class InMemoryOrganization {
         nextBlock.addSlices(slice);
     }
 
-    /** Executes the added inputs. Returns null if there are none and no timer is due. */
+    void pauseUntil(long timeMillis) {
+        resumeMillis = Math.max(resumeMillis, timeMillis);
+    }
+
+    /** Executes the added inputs. Returns null if there are none and no timer is due, or during a pause. */
     @Nullable
     CertifiedBlock executeBlock(long timeMillis) {
-        if (height > 0
-                && nextBlock.getCommandBatchesCount() + nextBlock.getSlicesCount() == 0
-                && timeMillis < nextTimerMillis) {
+        boolean hasInputs = nextBlock.getCommandBatchesCount() + nextBlock.getSlicesCount() > 0;
+        if (timeMillis < resumeMillis || (height > 0 && !hasInputs && timeMillis < nextTimerMillis)) {
             return null;
         }
         byte[] saltSeed = new byte[SALT_SEED_SIZE];
@@ -118,15 +133,20 @@ final class InMemoryOrganization {
         ByteString bytes = nextBlock
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(1)
-                .setMaxChargedBytes(MAX_CHARGED_BYTES)
+                .setMaxChargedBytes(maxChargedBytes)
+                .setTimerWork(TIMER_WORK)
+                .setPledgeMemoryGib(1)
                 .setRulesVersion(Rules.NEWEST.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed))
-                .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS)
+                .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS && !isClosing)
                 .build()
                 .toByteString();
         nextBlock = Block.newBuilder();
         SealedBlock sealed = executor.seal(executor.execute(executor.prepare(++height, bytes, storedHeight)));
+        while (executor.prepareDecisions()) {}
         nextTimerMillis = sealed.getOutput().nextTimerMillis();
+        long deadlineMillis = sealed.getOutput().commonDeadlineMillis();
+        isClosing = deadlineMillis != 0 && deadlineMillis - timeMillis < CLOSING_LEAD_MILLIS;
         Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
             store.write(checkpoint.getRows());

@@ -58,7 +58,7 @@ final class SyntheticApi implements BlockListener {
     private void convertPledge(PledgeView view, CertifiedBlock block) {
         Pledge.Builder pledge = view.toProto().toBuilder();
         MessageLocation location = view.getAnswerLocation();
-        if (location != null) {
+        if (location != null && location.getHeight() == block.height()) {
             pledge.setReceipt(block.proofs().getReceipt(location));
         }
         var _ = Json.printUtf8(pledge.build());

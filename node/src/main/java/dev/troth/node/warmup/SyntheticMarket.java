@@ -18,6 +18,7 @@ import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
+import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
 
 /**
  * Rounds that share a deadline, from their opening to their settlement, in a new {@link InMemoryFederation}. The JIT
- * compiler omits branches that have never been taken, so the terms and the sizes vary.
+ * compiler omits branches that have never been taken, and discards the compiled method when one is.
+ * So the terms and the sizes vary, organizations pause, and pledges are repeated, withdrawn and late.
  */
 final class SyntheticMarket {
     static final List<String> ORGANIZATION_IDS =
@@ -42,7 +44,15 @@ final class SyntheticMarket {
     private static final long PLEDGING_INTERVAL_MILLIS = 50;
     private static final long CLOSING_LEAD_MILLIS = 300;
     private static final long CLOSING_INTERVAL_MILLIS = 10;
-    private static final long SETTLING_MILLIS = 4_500;
+    private static final long CLOSING_MILLIS = 2_500;
+    private static final long SETTLING_MILLIS = 6_500;
+
+    /** About two further pauses in a market. */
+    private static final int BLOCKS_PER_PAUSE = 120;
+
+    /** The longest makes an organization overdue. */
+    private static final List<Long> PAUSES_MILLIS = List.of(30L, 60L, 150L, 300L, 1_300L);
+
     private static final long FLUSH_INTERVAL_MILLIS = 250;
 
     private final RandomGenerator random;
@@ -69,17 +79,43 @@ final class SyntheticMarket {
         IntStream.range(0, roundCount).forEach(this::openRound);
         executeBlocks(PLEDGING_INTERVAL_MILLIS);
         submitPledges();
+        // Its answers are stale at the deadline, so the effects that rest on its pledges are deferred.
+        federation.pauseOrganization(ORGANIZATION_IDS.getLast(), deadlineMillis + drawPauseMillis());
         while (timeMillis < deadlineMillis + SETTLING_MILLIS) {
+            boolean isClosing = timeMillis < deadlineMillis + CLOSING_MILLIS;
+            if (timeMillis < deadlineMillis + CLOSING_LEAD_MILLIS) {
+                disturbClosing();
+            }
             // An idle organization has no checkpoint, and so would neither store nor evict its rounds.
             if (timeMillis >= flushMillis) {
                 createResource(resourceIds.size());
                 acknowledgeEffects();
             }
-            executeBlocks(CLOSING_INTERVAL_MILLIS);
+            executeBlocks(isClosing ? CLOSING_INTERVAL_MILLIS : FLUSH_INTERVAL_MILLIS);
         }
     }
 
-    /** The other effects stay unacknowledged, so that their rounds warn. */
+    private void disturbClosing() {
+        for (String organizationId : ORGANIZATION_IDS) {
+            if (random.nextInt(BLOCKS_PER_PAUSE) == 0) {
+                federation.pauseOrganization(organizationId, timeMillis + drawPauseMillis());
+            }
+        }
+        SubmitPledgeRequest pledge = pledges.get(random.nextInt(pledges.size()));
+        Command.Builder command = Command.newBuilder();
+        switch (random.nextInt(4)) {
+            case 0 -> command.setSubmitPledge(pledge);
+            case 1 ->
+                command.setWithdrawPledge(WithdrawPledgeRequest.newBuilder()
+                        .setRoundId(pledge.getRoundId())
+                        .setName(pledge.getName()));
+            default -> command.setSubmitPledge(pledge.toBuilder().setName("last-" + timeMillis));
+        }
+        federation.addCommand(
+                Identifiers.getOrganizationId(pledge.getTerms().getResource()), InMemoryFederation.ADMIN, command);
+    }
+
+    /** The other effects stay unacknowledged, so that their rounds keep a timer for the warning. */
     private void acknowledgeEffects() {
         for (IssuedEffect effect : unacknowledgedEffects.subList(0, unacknowledgedEffects.size() / 4)) {
             federation.addCommand(
@@ -107,7 +143,7 @@ final class SyntheticMarket {
         String name = "resource-" + index;
         resourceIds.add(Identifiers.join(ownerId, name));
         var terms = ResourceTerms.newBuilder()
-                .setCapacityKw(random.nextLong(10_000, 100_000))
+                .setCapacityKw(random.nextLong(5_000, 100_000))
                 .setZone("zone-" + index % 4)
                 .addAgents(name);
         if (index % 16 == 0) {
@@ -121,8 +157,10 @@ final class SyntheticMarket {
                 ownerId,
                 InMemoryFederation.ADMIN,
                 Command.newBuilder()
-                        .setPutResource(
-                                PutResourceRequest.newBuilder().setName(name).setTerms(terms)));
+                        .setPutResource(PutResourceRequest.newBuilder()
+                                .setIfVersion(0)
+                                .setName(name)
+                                .setTerms(terms)));
     }
 
     private void openRound(int index) {
@@ -215,6 +253,10 @@ final class SyntheticMarket {
     /** Skewed toward the first organization. */
     private String drawOrganizationId() {
         return ORGANIZATION_IDS.get(random.nextInt(1 + random.nextInt(ORGANIZATION_IDS.size())));
+    }
+
+    private long drawPauseMillis() {
+        return PAUSES_MILLIS.get(random.nextInt(PAUSES_MILLIS.size()));
     }
 
     private String drawResourceId() {

@@ -3,10 +3,14 @@ package dev.troth.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.view.BlockOutput;
+import dev.troth.proto.Event;
+import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,26 @@ class WarmupTest {
                 .contains(RoundStatus.ROUND_STATUS_FINALIZED, RoundStatus.ROUND_STATUS_ABORTED);
         assertThat(outputs.stream().mapToInt(output -> output.effects().size()).sum())
                 .isGreaterThan(100);
+    }
+
+    /** A method whose branch the warm-up never takes would be deoptimized at the first common deadline. */
+    @Test
+    void syntheticMarketsTakeThePathsOfALoadedDeadline() {
+        var random = new SplittableRandom(1);
+        Set<RoundEvent.KindCase> eventKinds = EnumSet.noneOf(RoundEvent.KindCase.class);
+        for (int index = 0; index < 3; index++) {
+            new SyntheticMarket(
+                            1_800_000_000_000L,
+                            random,
+                            block -> block.output()
+                                    .events()
+                                    .list(Event.KindCase.ROUND)
+                                    .forEach(event ->
+                                            eventKinds.add(event.getRound().getKindCase())))
+                    .clearRounds(300);
+        }
+
+        assertThat(eventKinds).contains(RoundEvent.KindCase.ACTIVATION_APPLIED, RoundEvent.KindCase.READINESS_CHANGED);
     }
 
     @Test
