@@ -111,6 +111,7 @@ class ArchitectureTest {
                         "dev.troth.node.api",
                         "dev.troth.node.clock",
                         "dev.troth.node.group",
+                        "dev.troth.node.health",
                         "dev.troth.node.peer",
                         "dev.troth.node.replica..",
                         "dev.troth.node.replication")

@@ -6,6 +6,7 @@ import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaFiles;
+import dev.troth.node.health.LeaderDrain;
 import dev.troth.node.process.DiskMetrics;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
@@ -26,10 +27,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica as a process. It has no shutdown path: stopping it is a crash, from which every start recovers. */
+/** One replica as a process. SIGTERM only transfers leadership first: every stop is a crash, from which every start recovers. */
 public final class Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
@@ -92,6 +94,7 @@ public final class Node {
                 () -> loaded.replica().getHistory().getKeyHistory(config.getOrganizationId()),
                 files::readSigningKeys));
         loaded.replica().start();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drainReplica(loaded.replica()), "drain"));
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
             loaded.replica().authorizeFirstStart();
@@ -115,6 +118,13 @@ public final class Node {
                     config.getApiListenAddress());
             environment.monitorStorage();
         }
+    }
+
+    /** The timeout also holds if the replica's threads are stalled. */
+    private static void drainReplica(Replica replica) {
+        replica.drain()
+                .completeOnTimeout(null, LeaderDrain.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private static Instant getBlockTime(Replica replica) {

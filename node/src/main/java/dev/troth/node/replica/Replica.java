@@ -19,6 +19,7 @@ import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
+import dev.troth.node.health.LeaderDrain;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.history.BlockListener;
 import dev.troth.node.history.CertifiedBlock;
@@ -354,6 +355,11 @@ public final class Replica implements ReplicaService {
     /** Lets the group begin a history once a majority has called this, unless it is known to have one. Call it after {@link #start}. */
     public void authorizeFirstStart() {
         log.authorizeOwnFirstStart();
+    }
+
+    /** Prepares a planned stop. The future completes once this replica is not needed as the leader, or after a second. */
+    public CompletableFuture<Void> drain() {
+        return LeaderDrain.drain(environment.createExecutor("drain"), log, config.replicaId());
     }
 
     @Override

@@ -6,10 +6,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Exact percentiles, by the nearest-rank method. */
-final class Latencies {
+public final class Latencies {
     private final long[] sortedNanos;
 
-    Latencies(LongStream nanos) {
+    public Latencies(LongStream nanos) {
         sortedNanos = nanos.toArray();
         Arrays.parallelSort(sortedNanos);
     }
@@ -29,8 +29,7 @@ final class Latencies {
     }
 
     /** Returns null if there are no values. */
-    @Nullable
-    Double getPercentileMillis(double fraction) {
+    public @Nullable Double getPercentileMillis(double fraction) {
         return sortedNanos.length == 0
                 ? null
                 : toMillis(sortedNanos[(int) Math.ceil(fraction * sortedNanos.length) - 1]);

@@ -103,13 +103,19 @@ final class LoadDriver {
         try (FaultInjector injector = new FaultInjector(cluster)) {
             for (Fault fault : workload.faults()) {
                 clock.sleepUntil(fault.startNanos() - TARGET_LOOKUP_LEAD_NANOS);
+                if (injected.stream()
+                                .anyMatch(earlier -> earlier.fault().organizationIndex() == fault.organizationIndex())
+                        && injector.isRecovering(fault)) {
+                    progress.accept("skipping " + fault.formatName() + ": a replica of its organization is not ready");
+                    continue;
+                }
                 List<ClusterReplica> targets = injector.findTargets(fault);
                 usage.takeSample(clock.getNanos()); // Keeps the CPU time of a process that is about to exit.
                 clock.sleepUntil(fault.startNanos());
                 injector.inject(fault.kind(), targets);
                 long injectedNanos = clock.getNanos();
                 injected.add(new Measurement.InjectedFault(fault, targets.toString(), injectedNanos));
-                progress.accept(fault.kind() + " " + targets);
+                progress.accept(fault.formatName() + " " + targets);
                 clock.sleepUntil(injectedNanos + fault.duration().toNanos());
                 injector.recover();
             }

@@ -7,7 +7,6 @@ import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
 /** Summarizes the replies to the measured pledges. Latencies include refusals, so overload cannot improve them. */
 final class PledgeReport {
     private static final int SLOWEST_COUNT = 5;
+    private static final long EARLY_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     /** Requests in flight when a fault strikes are part of its cost. */
     private static final long IN_FLIGHT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -30,7 +30,7 @@ final class PledgeReport {
         this.organizationIds = organizationIds;
         this.measurement = measurement;
         this.log = measurement.pledges();
-        this.firstIndex = findFirstSentAt(workload.measureStartNanos());
+        this.firstIndex = workload.findFirstSentAt(workload.measureStartNanos());
     }
 
     int getOfferedCount() {
@@ -55,6 +55,10 @@ final class PledgeReport {
                 .put("refused_capacity", capacityCount)
                 .put("failed", getOfferedCount() - acknowledgedCount - lateCount - capacityCount)
                 .put("errors", describeOtherErrors())
+                .put("early", streamEarly().count())
+                .put(
+                        "early_unacknowledged",
+                        streamEarly().filter(index -> !log.isAccepted(index)).count())
                 .put("timely_acknowledged_percent", getAcknowledgedPercent(startNanos, Long.MAX_VALUE))
                 .put(
                         "resends",
@@ -111,7 +115,7 @@ final class PledgeReport {
                     .min()
                     .stream());
             descriptions.add(new JsonObject()
-                    .put("kind", fault.fault().kind().name().toLowerCase(Locale.ROOT))
+                    .put("kind", fault.fault().formatName())
                     .put("target", fault.target())
                     .put("at_ms", Latencies.toMillis(fault.nanos() - workload.measureStartNanos()))
                     .put("resumed_ms", resumption.getPercentileMillis(1))
@@ -169,21 +173,15 @@ final class PledgeReport {
     }
 
     private IntStream streamSentIn(long fromNanos, long toNanos) {
-        return IntStream.range(findFirstSentAt(fromNanos), findFirstSentAt(toNanos));
+        return IntStream.range(workload.findFirstSentAt(fromNanos), workload.findFirstSentAt(toNanos));
     }
 
-    private int findFirstSentAt(long nanos) {
-        int low = 0;
-        int high = workload.pledges().size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (getPledge(middle).sendNanos() < nanos) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+    /** Returns the pledges that one machine's fault must not make late. */
+    private IntStream streamEarly() {
+        return streamMeasured()
+                .filter(this::isTimely)
+                .filter(index -> getPledge(index).sendNanos() + EARLY_LEAD_NANOS
+                        <= workload.rounds().get(getPledge(index).roundIndex()).deadlineNanos());
     }
 
     private PlannedPledge getPledge(int index) {

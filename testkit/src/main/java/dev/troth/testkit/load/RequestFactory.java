@@ -52,7 +52,7 @@ public final class RequestFactory {
                 .toList();
     }
 
-    List<String> getRoundIds() {
+    public List<String> getRoundIds() {
         return roundIds;
     }
 

@@ -195,7 +195,7 @@ final class SimulatedConnection implements Connection {
         long nowNanos = simulation.getElapsedNanos();
         long arrivalNanos = nowNanos
                 + process.getObservedSyncNanos()
-                + network.drawLatencyNanos(getMachine(), receiver.getMachine());
+                + network.drawTransitNanos(getMachine(), receiver.getMachine(), byteCount);
         if (!receiver.inbound.isEmpty()) {
             arrivalNanos = Math.max(arrivalNanos, receiver.inbound.getLast().arrivalNanos());
             long silenceStartNanos = Math.max(receiver.inbound.getFirst().arrivalNanos(), receiver.lastSegmentNanos);

@@ -27,9 +27,11 @@ public final class SimulatedNetwork {
     private final Map<SimulatedMachine, SimulatedBottleneck> uplinks = new HashMap<>();
     private final Map<SimulatedMachine, SimulatedBottleneck> downlinks = new HashMap<>();
     private final Map<SimulatedMachine, Long> extraRoundTripNanos = new HashMap<>();
+    private final Map<Link, LinkImpairment> impairments = new HashMap<>();
     private long localLatencyNanos = Duration.ofMillis(1).toNanos() / 4;
     private long remoteLatencyNanos = Duration.ofMillis(20).toNanos();
     private boolean jitterEnabled = true;
+    private boolean hasLatencyOutliers = true;
     private FrameInterceptor interceptor = (_, _, frame) -> List.of(frame);
 
     SimulatedNetwork(Simulation simulation) {
@@ -46,6 +48,18 @@ public final class SimulatedNetwork {
     /** Makes every frame take exactly the least delay. */
     public void disableJitter() {
         jitterEnabled = false;
+    }
+
+    /** Keeps only the jitter of 25%. A p99 over a few seconds otherwise depends on whether they had an outlier. */
+    public void disableLatencyOutliers() {
+        hasLatencyOutliers = false;
+    }
+
+    /** Impairs one direction, until the returned action runs. */
+    public Runnable impairLink(SimulatedMachine sender, SimulatedMachine receiver, LinkImpairment impairment) {
+        var link = new Link(sender, receiver);
+        impairments.put(link, impairment);
+        return () -> impairments.remove(link);
     }
 
     /** Adds {@code delay} to everything that {@code sender} sends. */
@@ -148,6 +162,12 @@ public final class SimulatedNetwork {
                 : uplink;
     }
 
+    long drawTransitNanos(SimulatedMachine sender, SimulatedMachine receiver, int byteCount) {
+        long latencyNanos = drawLatencyNanos(sender, receiver);
+        LinkImpairment impairment = impairments.isEmpty() ? null : impairments.get(new Link(sender, receiver));
+        return latencyNanos + (impairment == null ? 0 : impairment.drawDelayNanos(byteCount, latencyNanos));
+    }
+
     long drawLatencyNanos(SimulatedMachine sender, SimulatedMachine receiver) {
         long latencyNanos = sender.getOrganizationId().equals(receiver.getOrganizationId())
                 ? localLatencyNanos
@@ -158,7 +178,9 @@ public final class SimulatedNetwork {
         if (!jitterEnabled) {
             return latencyNanos;
         }
-        return latencyNanos + random.nextLong(1 + (random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
+        return latencyNanos
+                + random.nextLong(
+                        1 + (hasLatencyOutliers && random.nextInt(200) == 0 ? 4 * latencyNanos : latencyNanos / 4));
     }
 
     int drawDeliveredCount(int packetCount) {

@@ -29,6 +29,21 @@ public record Workload(
         return resources.get(pledge.resourceIndex()).organizationIndex();
     }
 
+    /** Returns the index of the first pledge that is due at or after {@code nanos}. */
+    public int findFirstSentAt(long nanos) {
+        int low = 0;
+        int high = pledges.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (pledges.get(middle).sendNanos() < nanos) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     public boolean isMeasured(PlannedRound round) {
         return round.deadlineNanos() >= measureStartNanos && round.deadlineNanos() <= measureEndNanos;
     }

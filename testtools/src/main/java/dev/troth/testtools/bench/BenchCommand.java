@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             GridlockCommand.class,
             FailoverCommand.class,
             OverloadCommand.class,
+            SoakCommand.class,
             PathsCommand.class,
             FleetCommand.class,
             RecoveryCommand.class,

@@ -5,7 +5,7 @@ import picocli.CommandLine.Option;
 
 /** The length of the measurement. */
 final class DurationOption {
-    @Option(names = "--seconds", paramLabel = "S", description = "The measured time. Default: 20.")
+    @Option(names = "--seconds", paramLabel = "S", description = "The measured time. Default: ${DEFAULT-VALUE}.")
     int seconds = 20;
 
     Duration toDuration() {

@@ -1,7 +1,7 @@
 package dev.troth.testtools.bench;
 
 /** Checks the numeric options of the benchmarks. */
-final class Ranges {
+public final class Ranges {
     static final int MAX_RATE = 10_000_000;
     static final int MAX_SECONDS = 7_200;
     static final int MAX_ROUND_COUNT = 10_000_000;
@@ -9,7 +9,7 @@ final class Ranges {
     private Ranges() {}
 
     /** Returns {@code value}. */
-    static int requireInRange(String option, int value, int min, int max) {
+    public static int requireInRange(String option, int value, int min, int max) {
         if (value < min || value > max) {
             throw new IllegalArgumentException(option + "=" + value + " must be from " + min + " to " + max);
         }

@@ -52,6 +52,9 @@ class SteadyCommand extends RateCommand {
             throw new IllegalArgumentException(
                     "--first-pledge-lead=" + firstPledgeLead + " must be at most " + Ranges.MAX_SECONDS + " s");
         }
+        if (faults.action == FaultOptions.Action.RANDOM && directory != null) {
+            throw new IllegalArgumentException("--fault=random erases data directories, so it contradicts --dir");
+        }
         PledgePeriod period = new PledgePeriod(firstPledgeLead, lastPledgeLead);
         return faults.addFaults(
                 Workloads.createRising(traffic, duration.toDuration(), finalRate, period), spec.name(), traffic);

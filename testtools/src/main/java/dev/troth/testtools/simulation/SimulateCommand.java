@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
 /** Runs many seeds in parallel, or one seed with its timeline. */
 @CommandLine.Command(
         name = "simulate",
-        description = "Run whole federations with faults in a deterministic simulation, and check every guarantee.")
+        description = "Run whole federations with faults in a deterministic simulation, and check every guarantee.",
+        subcommands = SimulateFaultsCommand.class)
 public final class SimulateCommand implements Callable<Integer>, TestToolCommand {
     private static final int PROGRESS_INTERVAL = 500;
 

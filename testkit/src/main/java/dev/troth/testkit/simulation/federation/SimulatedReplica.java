@@ -125,10 +125,26 @@ final class SimulatedReplica {
         outageCount++;
         fault.accept(machine);
         resetClientConnections();
-        return () -> {
-            outageCount--;
-            start();
-        };
+        return this::endOutage;
+    }
+
+    /** Stops the running process as SIGTERM does, and keeps it down until the returned action runs. */
+    Runnable terminate() {
+        Program stopping = Objects.requireNonNull(program);
+        machine.execute(() -> {
+            var _ = stopping.replica()
+                    .drain()
+                    .thenRun(() -> context.schedule(
+                            Duration.ZERO,
+                            () -> beginOutage(SimulatedMachine::crash).run()));
+        });
+        outageCount++;
+        return this::endOutage;
+    }
+
+    private void endOutage() {
+        outageCount--;
+        start();
     }
 
     void decommission() {
