@@ -99,6 +99,10 @@ final class Claim {
         return grantedKw >= Math.min(expectedKw, neededKw);
     }
 
+    boolean hasRequestedGrant() {
+        return grantedKw == requestedKw && !isRecalled();
+    }
+
     boolean isRecalled() {
         return keepKw < grantedKw;
     }

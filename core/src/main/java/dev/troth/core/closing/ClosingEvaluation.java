@@ -141,6 +141,9 @@ public final class ClosingEvaluation {
 
     private @Nullable RoundEvent tryFinalize(long readyMillis) {
         BitSet fresh = findFresh(readyMillis);
+        if (selections.getSolver().getTotalKw(fresh) < round.getTargetKw()) {
+            return null;
+        }
         Selector.Result selected = selections.select(Claim::getGrantedKw, fresh, home);
         if (!selected.meetsTarget() || awaitsMeritOrder(readyMillis)) {
             return null;

@@ -113,6 +113,16 @@ public final class ClosingState {
         }
     }
 
+    /** Returns whether each claim that {@code reports} name may keep all that it requested. */
+    public boolean hasRequestedGrants(GrantReports reports) {
+        for (GrantReport report : reports.getReportsList()) {
+            if (!getClaim(report.getResource()).hasRequestedGrant()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns whether the first attempt has started. */
     public boolean isClosing() {
         return attempt > 0;
@@ -201,7 +211,7 @@ public final class ClosingState {
         return graceElapsed;
     }
 
-    boolean isParked() {
+    public boolean isParked() {
         return parked;
     }
 

@@ -1,7 +1,10 @@
 package dev.troth.core.closing;
 
+import static dev.troth.core.probe.ProbeRefresher.NOT_AWAITED;
+
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.probe.PeerProbes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -34,38 +37,29 @@ public final class ClosingWait {
         }
         // A probe that accompanies the last request is fresh when that request's report makes the round ready.
         long probeMillis = Math.max(intervalStartMillis, state.getRequestMillis());
-        BitSet owners = needsFreshness ? round.getPledges().getOwners() : state.findWaitingOwners();
+        BitSet waiting = state.findWaitingOwners();
+        BitSet owners = needsFreshness ? round.getPledges().getOwners() : waiting;
+        List<String> peerIds = new ArrayList<>(owners.cardinality());
+        long[] awaitedSinceMillis = new long[owners.cardinality()];
         for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
             String ownerId = round.getOrganizationId(owner);
+            if (ownerId.equals(probes.getHomeId())) {
+                continue;
+            }
             boolean isStale = needsFreshness && !probes.isFresh(ownerId, state.subtractBacklog(stepMillis));
             probes.requestProbeSince(ownerId, isStale ? Math.max(probeMillis, stepMillis) : probeMillis);
             if (isStale && awaitsAnswers && !awaited.get(owner)) {
                 awaited.set(owner);
                 untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));
             }
+            awaitedSinceMillis[peerIds.size()] = Math.max(
+                    isStale ? stepMillis : NOT_AWAITED, waiting.get(owner) ? state.getRequestMillis() : NOT_AWAITED);
+            peerIds.add(ownerId);
         }
         if (needsFreshness) {
-            requestRefreshes(round, probes, stepMillis);
+            // The other owners stay fresh while one owes a report, or the answer that makes it fresh.
+            probes.getRefresher().refreshUntilAnswers(peerIds, awaitedSinceMillis);
         }
         return new Wait(untilMillis, awaited);
-    }
-
-    /** Keeps the other owners fresh while one owes a report, or the answer that makes it fresh. */
-    private static void requestRefreshes(ClosingRound round, PeerProbes probes, long stepMillis) {
-        ClosingState state = round.getClosingState();
-        BitSet peers = PledgeSets.filter(
-                round.getPledges().getOwners(),
-                owner -> !round.getOrganizationId(owner).equals(probes.getHomeId()));
-        List<String> peerIds = peers.stream().mapToObj(round::getOrganizationId).toList();
-        BitSet waiting = state.findWaitingOwners();
-        peers.stream().forEach(owner -> {
-            String ownerId = round.getOrganizationId(owner);
-            if (!probes.isFresh(ownerId, state.subtractBacklog(stepMillis))) {
-                probes.getRefresher().refreshUntilAnswer(peerIds, ownerId, stepMillis);
-            }
-            if (waiting.get(owner)) {
-                probes.getRefresher().refreshUntilAnswer(peerIds, ownerId, state.getRequestMillis());
-            }
-        });
     }
 }

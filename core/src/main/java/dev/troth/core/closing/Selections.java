@@ -5,9 +5,9 @@ import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Rules;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
@@ -33,6 +33,8 @@ final class Selections {
     private final SequencedMap<Input, Selector.Result> results = new LinkedHashMap<>(2, 0.75f, /* accessOrder= */ true);
 
     private long @Nullable [] totalsKw;
+    private long @Nullable [] possibleLimitsKw;
+    private @Nullable BitSet possible;
 
     Selections(ClosingRound round, Claims claims) {
         ClosingPledges pledges = round.getPledges();
@@ -56,6 +58,7 @@ final class Selections {
         active.clear(index);
         results.clear();
         totalsKw = null;
+        possible = null;
     }
 
     /** Charges a cached result too, because the work of a block must not depend on when a replica last restarted. */
@@ -120,8 +123,12 @@ final class Selections {
 
     /** Returns the pledges that some outcome may still commit. Those of one claim need not fit together. */
     BitSet findPossible() {
-        List<Claim> all = claims.listAll();
-        return selector.solveFitting(active, claimIndex -> all.get(claimIndex).getAttainableKw());
+        long[] limitsKw = listLimits(Claim::getAttainableKw);
+        if (possible == null || !Arrays.equals(limitsKw, possibleLimitsKw)) {
+            possibleLimitsKw = limitsKw;
+            possible = selector.solveFitting(active, claimIndex -> limitsKw[claimIndex]);
+        }
+        return possible;
     }
 
     private Selector createSelector(BitSet demoted) {

@@ -33,6 +33,9 @@ final class Dispatcher {
      */
     private static final long TIMER_WORK_PER_INPUT = 4;
 
+    /** A common deadline's further work ends at this size of a batch, so that the batch stays far below the largest slice. */
+    private static final int MAX_EXTENDED_BATCH_BYTES = 4 << 20;
+
     private final Actors actors;
     private final PreparedInput input;
     private final InputPrefetcher prefetcher;
@@ -105,15 +108,26 @@ final class Dispatcher {
     private void fireRoundTimers(long cancelledPledgeCount) {
         long baseWork = input.getTimerWork();
         long remainingWork = baseWork + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
-        while (remainingWork > 0 && actors.rounds.getScheduler().getNextTimerMillis() <= actors.log.getTimeMillis()) {
+        while (remainingWork > 0 && hasDueRound()) {
             remainingWork -= actors.rounds.getScheduler().fireTimers(remainingWork);
             exchangeLocalMessages();
         }
-        if (actors.rounds.getScheduler().getNextTimerMillis() <= actors.log.getTimeMillis()
-                && actors.log.getRules().has(Feature.RECENT_TIMERS)) {
+        remainingWork += Integer.toUnsignedLong(input.block.getCommonDeadlineWork());
+        while (remainingWork > 0
+                && hasDueRound()
+                && actors.rounds.getCommonDeadlines().hasPendingRounds()
+                && actors.streams.getLargestBatchBytes() < MAX_EXTENDED_BATCH_BYTES) {
+            remainingWork -= actors.rounds.getScheduler().fireTimers(Math.min(remainingWork, baseWork));
+            exchangeLocalMessages();
+        }
+        if (hasDueRound() && actors.log.getRules().has(Feature.RECENT_TIMERS)) {
             actors.rounds.getScheduler().fireRecentTimers(baseWork);
             exchangeLocalMessages();
         }
+    }
+
+    private boolean hasDueRound() {
+        return actors.rounds.getScheduler().getNextTimerMillis() <= actors.log.getTimeMillis();
     }
 
     /** Returns whether there was a message. */

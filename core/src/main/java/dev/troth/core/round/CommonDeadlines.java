@@ -2,15 +2,18 @@ package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.CommonDeadlineRow;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /** The imminent and recent deadlines of this home's rounds that many rounds share. Such rounds also share their last probes. */
 public final class CommonDeadlines {
-    /** By then no answer from before the deadline is fresh. */
+    /** A deadline stays common for this long, and then until it has no pending round. */
     private static final long RETENTION_MILLIS = 2_000;
 
     /** Leaves the deadline's block some time within the shortest age limit. */
@@ -25,6 +28,9 @@ public final class CommonDeadlines {
     /** By deadline: the time of the first block that could evaluate its rounds. */
     private final NavigableMap<Long, Long> startMillisByDeadline = new TreeMap<>();
 
+    /** For each deadline, common or not: this home's rounds of version 4 that are neither decided nor parked. */
+    private final Map<Long, Integer> pendingCountByDeadline = new HashMap<>();
+
     CommonDeadlines(List<CommonDeadlineRow> rows, LongPredicate isSharedByManyRounds, RoundTrips roundTrips) {
         this.isSharedByManyRounds = isSharedByManyRounds;
         this.roundTrips = roundTrips;
@@ -36,6 +42,21 @@ public final class CommonDeadlines {
         if (!contains(deadlineMillis) && isSharedByManyRounds.test(deadlineMillis)) {
             startMillisByDeadline.put(deadlineMillis, NOT_STARTED);
         }
+    }
+
+    /** Counts {@code round} as pending, if it is, when {@code sign} is 1, and stops counting it when -1. */
+    void countRound(RoundActor round, int sign) {
+        if (round.getRules().has(Feature.GRANT_CLOSING)
+                && round.getOutcome() == null
+                && (round.isOpen() || !round.getClosingState().isParked())) {
+            pendingCountByDeadline.merge(
+                    round.getDeadlineMillis(), sign, (count, change) -> count + change == 0 ? null : count + change);
+        }
+    }
+
+    /** Returns whether a round with a common deadline is neither decided nor parked. */
+    public boolean hasPendingRounds() {
+        return startMillisByDeadline.keySet().stream().anyMatch(pendingCountByDeadline::containsKey);
     }
 
     boolean contains(long deadlineMillis) {
@@ -57,7 +78,10 @@ public final class CommonDeadlines {
         if (startMillisByDeadline.isEmpty()) {
             return;
         }
-        startMillisByDeadline.headMap(nowMillis - RETENTION_MILLIS).clear();
+        startMillisByDeadline
+                .headMap(nowMillis - RETENTION_MILLIS)
+                .keySet()
+                .removeIf(deadlineMillis -> !pendingCountByDeadline.containsKey(deadlineMillis));
         startMillisByDeadline
                 .headMap(nowMillis, /* inclusive= */ true)
                 .replaceAll((_, startMillis) -> startMillis == NOT_STARTED ? nowMillis : startMillis);

@@ -1,10 +1,9 @@
 package dev.troth.core.round;
 
+import dev.troth.core.clearing.PledgeSets;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,26 +20,29 @@ final class PeerWaiters {
     /** Replaces the peers that wake {@code round}, which are indexes into its audience. */
     void setAwaitedPeers(RoundActor round, BitSet peerIndexes) {
         if (!round.getAwaitedPeers().equals(peerIndexes)) {
-            round.getAwaitedPeers().stream()
+            BitSet previous = round.getAwaitedPeers();
+            PledgeSets.subtract(previous, peerIndexes).stream()
                     .forEach(index -> getRounds(round, index).remove(round));
-            round.getAwaitedPeers().clear();
-            round.getAwaitedPeers().or(peerIndexes);
-            addRound(round);
+            PledgeSets.subtract(peerIndexes, previous).stream()
+                    .forEach(index -> getRounds(round, index).add(round));
+            previous.clear();
+            previous.or(peerIndexes);
         }
     }
 
-    /** Removes and returns the rounds that await {@code peerId}, ascending by id. */
-    List<RoundActor> takeRounds(String peerId) {
+    /** Removes and returns the rounds that await {@code peerId}. No output may depend on their order. */
+    Set<RoundActor> takeRounds(String peerId) {
         Set<RoundActor> rounds = roundsByPeer.remove(peerId);
         if (rounds == null) {
-            return List.of();
+            return Set.of();
         }
         rounds.forEach(
                 round -> round.getAwaitedPeers().clear(round.getAudience().findIndex(peerId)));
-        return rounds.stream().sorted(Comparator.comparing(RoundActor::getId)).toList();
+        return rounds;
     }
 
     private Set<RoundActor> getRounds(RoundActor round, int peerIndex) {
-        return roundsByPeer.computeIfAbsent(round.getAudience().getOrganizationId(peerIndex), _ -> new HashSet<>());
+        return roundsByPeer.computeIfAbsent(
+                round.getAudience().getOrganizationId(peerIndex), _ -> new LinkedHashSet<>());
     }
 }

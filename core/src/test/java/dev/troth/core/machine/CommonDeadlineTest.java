@@ -90,12 +90,73 @@ class CommonDeadlineTest extends Scenario {
 
     @Test
     void needsNoFurtherProbeForRoundsThatWaitedBehindOthers() {
-        runSlowBlocks(300);
+        runSlowBlocks(300, 50, 0);
 
         assertThat(listFinalizations()).hasSize(ROUND_COUNT);
         assertThat(listFinalizations().getLast().getTimeMillis()).isGreaterThanOrEqualTo(DEADLINE + 200);
         assertThat(federation.getOrganization("home").events)
                 .noneMatch(event -> event.getRound().hasReadinessChanged());
+    }
+
+    @Test
+    void evaluatesEachRoundOnceAtAHomeWhoseLagMakesItsPeersLate() {
+        runSlowBlocks(1_200, 300, 3_000);
+
+        assertThat(listFinalizations()).hasSize(ROUND_COUNT).allMatch(event -> event.getTimeMillis() == DEADLINE);
+        assertThat(federation.getOrganization("home").events)
+                .noneMatch(event -> event.getRound().hasReadinessChanged());
+    }
+
+    @Test
+    void finalizesNoRoundOnAnswersThatAgedInTheBacklog() {
+        runSlowBlocks(1_200, 300, 0);
+
+        assertThat(listFinalizations()).isEmpty();
+        federation.runFor(500);
+        assertThat(listFinalizations()).hasSize(ROUND_COUNT);
+    }
+
+    @Test
+    void finalizesNoRoundWhoseOwnerMissedTheLastProbe() {
+        federation.runUntil(DEADLINE - 200);
+        federation.isolate("east", DEADLINE + 1_000);
+        federation.getOrganization("home").blockCustomizer = block -> block.setCommonDeadlineWork(100_000);
+
+        federation.runUntil(DEADLINE + 999);
+
+        assertThat(listFinalizations()).isEmpty();
+    }
+
+    @Test
+    void keepsTheDeadlineCommonUntilItsRoundsAreDecided() {
+        runSlowBlocks(2_800, 700, 0);
+
+        assertThat(federation.getOrganization("home").listRoundEvents("home:r3"))
+                .filteredOn(event -> event.getRound().hasAttemptStarted())
+                .extracting(event -> event.getRound().getAttemptStarted().getBacklogMillis())
+                .containsExactly(2_800L);
+    }
+
+    @Test
+    void doesNoFurtherWorkOnceTheRoundsOfTheCommonDeadlineAreDecided() {
+        federation.executeCommands(
+                "home",
+                OPERATOR,
+                createCommands(index -> createOpen(
+                        "home:later" + index,
+                        createRoundTerms(1).addAudience("home").setDeadlineMillis(DEADLINE + 1_500))));
+        federation.runUntil(DEADLINE + 1_499);
+        TestOrganization home = federation.getOrganization("home");
+        home.blockCustomizer = block -> block.setTimerWork(1).setCommonDeadlineWork(100_000);
+
+        federation.runUntil(DEADLINE + 1_500);
+
+        assertThat(home.events.stream()
+                        .filter(event -> event.getActorId().startsWith("home:later")
+                                && event.getRound().hasDecided())
+                        .map(Event::getHeight)
+                        .distinct())
+                .hasSize(ROUND_COUNT);
     }
 
     @Test
@@ -176,12 +237,13 @@ class CommonDeadlineTest extends Scenario {
         federation.runUntil(DEADLINE);
     }
 
-    /** Gives the home one block every 50 ms, each with the timer work of 60 empty rounds. */
-    private void runSlowBlocks(long durationMillis) {
+    /** Gives the home one block in each interval, with the timer work of 60 empty rounds. No message leaves meanwhile. */
+    private void runSlowBlocks(long durationMillis, long intervalMillis, int commonDeadlineWork) {
         federation.runUntil(DEADLINE - 1);
-        federation.getOrganization("home").blockCustomizer = block -> block.setTimerWork(600);
+        federation.getOrganization("home").blockCustomizer =
+                block -> block.setTimerWork(600).setCommonDeadlineWork(commonDeadlineWork);
         federation.pause("home", DEADLINE + durationMillis + 1);
-        for (long offsetMillis = 0; offsetMillis <= durationMillis; offsetMillis += 50) {
+        for (long offsetMillis = 0; offsetMillis <= durationMillis; offsetMillis += intervalMillis) {
             federation.runUntil(DEADLINE + offsetMillis);
             federation.executeCommands("home", ADMIN, List.of());
         }

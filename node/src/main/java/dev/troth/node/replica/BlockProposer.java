@@ -43,6 +43,12 @@ final class BlockProposer {
     /** About 400 rounds of 40 pledges. */
     private static final int TIMER_WORK = 20_000;
 
+    /**
+     * With {@link #TIMER_WORK}, about 3,000 rounds of 40 pledges. Rounds that wait for a later block find the home's answers
+     * stale by its own lag. The measurements are in journal/common-deadline-collapse.md.
+     */
+    private static final int COMMON_DEADLINE_WORK = 140_000;
+
     private static final int SALT_SEED_BYTES = 16;
     private static final Duration MAX_SLEEP = Duration.ofMillis(100);
     /** The clock counts whole milliseconds, so the last one before a timer is polled. */
@@ -407,6 +413,7 @@ final class BlockProposer {
         boolean throttlesTimers = mustThrottleTimers(current, nowNanos);
         if (rules.has(Feature.LOGGED_TIMER_WORK)) {
             block.setTimerWork(throttlesTimers ? StateMachine.THROTTLED_TIMER_WORK : TIMER_WORK);
+            block.setCommonDeadlineWork(throttlesTimers ? 0 : COMMON_DEADLINE_WORK);
         } else {
             block.setThrottlesTimers(throttlesTimers);
         }

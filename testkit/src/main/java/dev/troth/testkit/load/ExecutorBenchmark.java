@@ -22,6 +22,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -72,6 +73,14 @@ public final class ExecutorBenchmark {
         Duration blockInterval = Duration.ofMillis(Integer.getInteger("block-millis", 10));
         int passCount = Integer.getInteger("passes", 3);
         Integer alignedRoundCount = Integer.getInteger("aligned-rounds");
+        String slowdowns = System.getProperty("slowdowns");
+        if (alignedRoundCount != null && slowdowns != null) {
+            SlowDeadlineBenchmark.runPasses(
+                    traffic,
+                    alignedRoundCount,
+                    Arrays.stream(slowdowns.split(",")).map(Integer::valueOf).toList());
+            return;
+        }
         if (alignedRoundCount != null) {
             DeadlineBenchmark.runPasses(traffic, alignedRoundCount, blockInterval, passCount);
             return;
