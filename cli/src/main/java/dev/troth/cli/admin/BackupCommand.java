@@ -17,8 +17,14 @@ import picocli.CommandLine.Spec;
 /** {@code troth backup}. */
 @Command(
         name = "backup",
-        description = "Copy an organization's certified history, and seed a replica from the copy.",
-        subcommands = {CreateBackupCommand.class, BackupCommand.RestoreCommand.class})
+        description = "Copy an organization's certified history or a replica's keys, and restore a replica.",
+        subcommands = {
+            CreateBackupCommand.class,
+            BackupCommand.RestoreCommand.class,
+            KeyBackupCommands.CreateCommand.class,
+            KeyBackupCommands.VerifyCommand.class,
+            KeyBackupCommands.RestoreCommand.class
+        })
 public final class BackupCommand {
     @Command(name = "restore", description = "Verify a backup and copy it into a replica's empty data directory.")
     static final class RestoreCommand implements Callable<Integer> {

@@ -54,7 +54,8 @@ import picocli.CommandLine.Spec;
             ReplicaCommand.RemoveCommand.class,
             ReplicaCommand.RotateKeyCommand.class,
             ReplicaCommand.RenewTlsCommand.class,
-            ReplicaCommand.DeclareDiskIntactCommand.class
+            ReplicaCommand.DeclareDiskIntactCommand.class,
+            ReplicaCommand.RecoverSiteCommand.class
         })
 public final class ReplicaCommand {
     @Command(
@@ -236,6 +237,7 @@ public final class ReplicaCommand {
 
         @Override
         void onLogged(KeySet next) {
+            getErr().println("troth: earlier key backups lack the new key; run `troth backup create-keys` again.");
             try {
                 next.getMembersList().stream()
                         .filter(member -> member.getId().equals(resolveOwnName(getSubject())))
@@ -257,9 +259,39 @@ public final class ReplicaCommand {
         @Option(names = "--accept-data-loss", description = "Continue although the replica knows that its log was cut.")
         boolean acceptsDataLoss;
 
+        @Option(
+                names = "--whole-group",
+                description = "Also declare every other running replica that has kept its disk.")
+        boolean coversWholeGroup;
+
         @Override
         DeclareDiskIntactRequest.Builder createRequest() {
-            return DeclareDiskIntactRequest.newBuilder().setReason(reason).setAcceptDataLoss(acceptsDataLoss);
+            return DeclareDiskIntactRequest.newBuilder()
+                    .setReason(reason)
+                    .setAcceptDataLoss(acceptsDataLoss)
+                    .setWholeGroup(coversWholeGroup);
+        }
+    }
+
+    @Command(
+            name = "recover-site",
+            description =
+                    "Continue from a surviving replica after a majority is lost, if no peer has seen a block that it lacks.")
+    static final class RecoverSiteCommand extends DeclarationCommand {
+        @Option(names = "--reason", paramLabel = "TEXT", required = true, description = "Logged for auditors.")
+        String reason = "";
+
+        @Option(
+                names = "--accept-data-loss",
+                description = "Required, and logged: the lost replicas may have certified blocks that nobody else saw.")
+        boolean acceptsDataLoss;
+
+        @Override
+        DeclareDiskIntactRequest.Builder createRequest() {
+            return DeclareDiskIntactRequest.newBuilder()
+                    .setReason(reason)
+                    .setAcceptDataLoss(acceptsDataLoss)
+                    .setRecoverSite(true);
         }
     }
 

@@ -104,7 +104,9 @@ public final class SigningKey {
         ByteBuffer fields = ByteBuffer.allocate(Long.BYTES + 2)
                 .putLong(request.getSignedAtMillis())
                 .put((byte) (request.getAcceptDataLoss() ? 1 : 0))
-                .put((byte) (request.getBootstrap() ? 1 : 0));
+                .put((byte) ((request.getBootstrap() ? 1 : 0)
+                        | (request.getWholeGroup() ? 2 : 0)
+                        | (request.getRecoverSite() ? 4 : 0)));
         return Signatures.TIMED_DECLARATION_CONTEXT
                 .concat(ByteString.copyFrom(fields.flip()))
                 .concat(request.getStartId())

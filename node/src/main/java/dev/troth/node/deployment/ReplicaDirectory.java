@@ -3,6 +3,7 @@ package dev.troth.node.deployment;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.KeyBackupContent;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
 import dev.troth.protocol.json.Json;
@@ -24,10 +25,7 @@ public record ReplicaDirectory(Path path) {
     static ReplicaDirectory create(Path path, NodeConfig config, ReplicaAddress address, TlsIdentity identity) {
         ConfigFiles.createEmptyDirectory(path);
         var directory = new ReplicaDirectory(path);
-        NodeConfig complete = config.toBuilder()
-                .setSigningKeyDirectory("signing-keys")
-                .setTlsCertificateFile("tls.pem")
-                .setTlsKeyFile("tls-key.pem")
+        NodeConfig complete = setKeyPaths(config)
                 .setApiListenAddress(address.getApiListenAddress())
                 .setPeerListenAddress(address.getPeerListenAddress())
                 .build();
@@ -41,6 +39,38 @@ public record ReplicaDirectory(Path path) {
                         .setUrl(address.getUrl()));
         ConfigFiles.writePublic(directory.getConfigFile(), complete);
         return directory;
+    }
+
+    /** Creates the directory of a replica that is installed again. It has no data and no membership record. */
+    public static ReplicaDirectory restore(Path path, KeyBackupContent content) {
+        ConfigFiles.createEmptyDirectory(path);
+        var directory = new ReplicaDirectory(path);
+        NodeConfig config = setKeyPaths(content.getConfig()).build();
+        directory.writeTlsIdentity(config, new TlsIdentity(content.getTlsCertificate(), content.getTlsKey()));
+        content.getSigningKeysList().forEach(pem -> directory.writeSigningKey(config, SigningKey.fromPem(pem)));
+        ConfigFiles.writePublic(directory.getMemberFile(), content.getMember());
+        ConfigFiles.writePublic(directory.getConfigFile(), config);
+        return directory;
+    }
+
+    private static NodeConfig.Builder setKeyPaths(NodeConfig config) {
+        return config.toBuilder()
+                .setSigningKeyDirectory("signing-keys")
+                .setTlsCertificateFile("tls.pem")
+                .setTlsKeyFile("tls-key.pem");
+    }
+
+    /** Returns what {@link #restore} needs. Throws if a signing key cannot be read, because it may be the current one. */
+    public KeyBackupContent readKeyBackupContent() {
+        NodeConfig config = readConfig();
+        return KeyBackupContent.newBuilder()
+                .setConfig(config)
+                .setMember(readMember())
+                .setTlsCertificate(ConfigFiles.read(path.resolve(config.getTlsCertificateFile())))
+                .setTlsKey(ConfigFiles.read(path.resolve(config.getTlsKeyFile())))
+                .addAllSigningKeys(new SigningKeyDirectory(getSigningKeyPath())
+                        .requireAllKeys().stream().map(SigningKey::toPem).toList())
+                .build();
     }
 
     public Path getConfigFile() {
@@ -108,7 +138,10 @@ public record ReplicaDirectory(Path path) {
     }
 
     private SigningKey addSigningKey(NodeConfig config) {
-        SigningKey key = SigningKey.generate(RANDOM);
+        return writeSigningKey(config, SigningKey.generate(RANDOM));
+    }
+
+    private SigningKey writeSigningKey(NodeConfig config, SigningKey key) {
         String name = HexFormat.of().formatHex(key.getPublicKey().toByteArray(), 0, KEY_NAME_BYTES);
         new SigningKeyDirectory(path.resolve(config.getSigningKeyDirectory())).writeKey(name, key);
         return key;

@@ -59,6 +59,15 @@ final class SigningKeyDirectory {
         ConfigFiles.writePrivateLike(file, key.toPem(), template);
     }
 
+    /** Returns at least one key, or throws if any file is unusable. */
+    synchronized List<SigningKey> requireAllKeys() {
+        var _ = requireKey();
+        if (!failures.isEmpty()) {
+            throw new DeploymentException(String.join("; ", failures));
+        }
+        return keys;
+    }
+
     /** Returns one of the keys, or throws with the reason that each file is unusable. */
     synchronized SigningKey requireKey() {
         return readKeys().stream()

@@ -25,6 +25,8 @@ final class GroupMonitor {
     /** At least 5 s, because a narrow link delivers reports in bursts. */
     private static final int MAX_REPORT_AGE_TICKS = 50;
 
+    private static final int SURVEY_EXPIRY_TICKS = 5;
+
     private record Report(long tick, long certifiedHeight, String release, boolean isIncomplete) {}
 
     private final PeerContext context;
@@ -35,6 +37,8 @@ final class GroupMonitor {
     private long groupHeight;
     private long tickCount;
     private boolean current;
+    /** The first tick that no {@link PeerSurvey} of this group affects. */
+    private long surveyEndTick;
     /** The consecutive ticks at which this replica was current. */
     private long currentTickCount;
 
@@ -50,6 +54,14 @@ final class GroupMonitor {
                 replicaId,
                 new Report(tickCount, report.getCertifiedHeight(), report.getRelease(), report.getIncomplete()));
         groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
+        if (report.getSurveyingPeers()) {
+            onSurveying();
+        }
+    }
+
+    /** Keeps this replica from being current for some ticks, so that a peer's working route proves that other replicas run. */
+    void onSurveying() {
+        surveyEndTick = tickCount + SURVEY_EXPIRY_TICKS;
     }
 
     /** @param isIncomplete whether this replica may lack a part of the state or a block */
@@ -70,7 +82,9 @@ final class GroupMonitor {
                 .orElse(0);
         long heardCount =
                 memberStatuses.stream().filter(MemberStatus::getReporting).count();
-        current = heardCount >= KeySets.getQuorum(keySet) && context.getHeight() >= requiredHeight;
+        current = heardCount >= KeySets.getQuorum(keySet)
+                && context.getHeight() >= requiredHeight
+                && tickCount >= surveyEndTick;
         currentTickCount = current ? currentTickCount + 1 : 0;
     }
 

@@ -27,11 +27,15 @@ import dev.troth.proto.Member;
 import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
+import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -61,6 +65,8 @@ public final class PeerStreams implements Projection {
     private final Tunnels tunnels;
     private final PeerStatusTable statuses;
     private final StreamServer server;
+    private final ReceptionReporter reporter;
+    private final AtomicInteger surveyCount = new AtomicInteger();
     private final UrgentAnnouncements announcements;
     private final CertificatePrefetcher prefetcher;
     private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
@@ -99,13 +105,15 @@ public final class PeerStreams implements Projection {
         suspensions = new StreamSuspensions(evidence, confirmations);
         statuses = new PeerStatusTable(context, evidence, suspensions);
         rollbackDetector = new RollbackDetector(context, history, evidence, confirmations, suspensions, diskExecutor);
+        reporter = new ReceptionReporter(receiveExecutor, receiver::get);
         server = new StreamServer(
                 context,
                 sendExecutor,
                 group,
                 new BacklogReader(context, index, history, diskExecutor),
                 grants,
-                rollbackDetector);
+                rollbackDetector,
+                reporter);
         links.register(
                 GroupChannel.PEER_STATUS,
                 (senderId, message) -> sendExecutor.execute(() -> onGroupReport(senderId, message)));
@@ -210,6 +218,22 @@ public final class PeerStreams implements Projection {
         });
     }
 
+    /** {@code readBarrier} completes once this replica has certified every block that was committed before the call. */
+    public void setReadBarrier(Supplier<CompletableFuture<?>> readBarrier) {
+        reporter.setReadBarrier(readBarrier);
+    }
+
+    /**
+     * Returns what each of {@code peerIds} has received from this organization, and omits those that do not answer. Meanwhile no
+     * replica that hears this one is current.
+     */
+    public CompletableFuture<SortedMap<String, ReceptionReport>> surveyPeers(List<String> peerIds) {
+        surveyCount.incrementAndGet();
+        return new PeerSurvey(context, sendExecutor, peerIds)
+                .start()
+                .whenComplete((_, _) -> surveyCount.decrementAndGet());
+    }
+
     /** Returns false only if the leader has had no working route from that organization for some seconds. */
     public boolean isReachable(String organizationId) {
         return statuses.isReachable(organizationId);
@@ -290,6 +314,10 @@ public final class PeerStreams implements Projection {
                     .getConflictsByPeer()
                     .forEach((peerId, conflict) -> report.putDisputedCertificates(peerId, conflict.getFirst()));
             rollbackDetector.checkSuspensions();
+        }
+        if (surveyCount.get() > 0) {
+            report.setSurveyingPeers(true);
+            group.onSurveying();
         }
         broadcastReport(report);
         group.onTick(!hasCompleteCopy);

@@ -14,6 +14,7 @@ import dev.troth.proto.InboundStream;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
+import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.Slice;
 import dev.troth.proto.SliceFragment;
 import dev.troth.proto.StreamHeartbeat;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,6 +163,16 @@ final class ReceivedStream {
             keyEpochLagMillis = 0;
             sendRequest(active, createRequest(active).addAllReceiverKeyHistory(epochEnds));
         }
+    }
+
+    /** Returns null if the cursor is before {@code certifiedCount}, which shows that another leader has received the stream. */
+    @Nullable
+    ReceptionReport createReceptionReport(long certifiedCount) {
+        ReceptionReport.Builder report = ReceptionReport.newBuilder().setReachability(routes.getReachability());
+        if (cursor.hasLastCertificate()) {
+            report.setLastCertificate(cursor.getLastCertificate());
+        }
+        return cursor.getReceivedCount() < certifiedCount ? null : report.build();
     }
 
     /** Returns the status in the form of a {@code GroupReport}. */

@@ -8,6 +8,7 @@ import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
+import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.RelayedResponse;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamResponse;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -185,6 +187,14 @@ final class StreamReceiver {
             // The sender or the relay is faulty. The link stays, and the subscription times out if this continues.
             LOGGER.debug("Ignoring a frame from {}: {}", link.getOrganizationId(), exception.getMessage());
         }
+    }
+
+    @Nullable
+    ReceptionReport createReceptionReport(String sender) {
+        ReceivedStream stream = streams.get(sender);
+        return stream == null || stopped
+                ? null
+                : stream.createReceptionReport(context.getInboxState().getReceivedCount(sender));
     }
 
     void requestFlush(String sender) {

@@ -47,6 +47,7 @@ final class StreamServer {
     private final BacklogReader backlog;
     private final RelayGrants grants;
     private final RollbackDetector rollbackDetector;
+    private final ReceptionReporter reporter;
     private final RecentBatches recent = new RecentBatches();
     /** By remote organization, least recently used first. */
     private final Map<String, SequencedSet<Client>> clients = new HashMap<>();
@@ -61,13 +62,15 @@ final class StreamServer {
             GroupMonitor group,
             BacklogReader backlog,
             RelayGrants grants,
-            RollbackDetector rollbackDetector) {
+            RollbackDetector rollbackDetector,
+            ReceptionReporter reporter) {
         this.context = context;
         this.executor = executor;
         this.group = group;
         this.backlog = backlog;
         this.grants = grants;
         this.rollbackDetector = rollbackDetector;
+        this.reporter = reporter;
     }
 
     /** May be called on any thread. */
@@ -196,6 +199,10 @@ final class StreamServer {
 
         @Override
         public void onMessage(StreamRequest request) {
+            if (request.getAsksForReception() && isSameFederation(request)) {
+                reporter.sendReport(connection);
+                return;
+            }
             if (!getSiblings().contains(this) || !isSameFederation(request) || !isAllowed(request)) {
                 return;
             }

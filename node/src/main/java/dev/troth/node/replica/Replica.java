@@ -32,6 +32,7 @@ import dev.troth.node.replica.admin.KeySetGuard;
 import dev.troth.node.replica.admin.MembershipProver;
 import dev.troth.node.replica.admin.MemorySettingPoller;
 import dev.troth.node.replica.admin.RulesActivator;
+import dev.troth.node.replica.admin.SiteRecovery;
 import dev.troth.node.replica.admin.TokenLookup;
 import dev.troth.node.replica.archive.ArchiveRepair;
 import dev.troth.node.replica.archive.ArchiveScrubber;
@@ -245,14 +246,16 @@ public final class Replica implements ReplicaService {
                 signer,
                 nonce -> new MembershipChallenge(config.federation().getId(), config.organizationId(), nonce),
                 () -> history.getKeyHistory(config.organizationId()));
+        initialCertifiedHeight = Math.max(archive.getHeight(), executor.getLoadedHeight());
         declarations = new DiskDeclarations(
                 environment.openDisk(DiskDeclarations.DIRECTORY_NAME),
                 environment.getRandom(),
                 replicaId,
                 log,
+                new SiteRecovery(config.federation(), history, initialCertifiedHeight, peers, log),
                 router,
                 stages.publish());
-        initialCertifiedHeight = Math.max(archive.getHeight(), executor.getLoadedHeight());
+        peers.setReadBarrier(() -> readCertified(/* stale= */ false, history::getCertifiedHeight));
         addListener(peers);
     }
 

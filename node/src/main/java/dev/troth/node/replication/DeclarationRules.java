@@ -1,7 +1,9 @@
 package dev.troth.node.replication;
 
+import dev.troth.proto.RaftReplicaState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses an operator's declaration that contradicts what the replica knows. */
@@ -29,6 +31,35 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
             return "its log is empty, and no replica with a log has answered it. Start the current members";
         }
         return findArchiveRefusal(acceptsDataLoss);
+    }
+
+    /** Returns why the group cannot continue from this replica's history, whatever its peers have seen, or null if it can. */
+    @Nullable
+    String findSiteRefusal() {
+        if (recovery.isBounded()) {
+            return "it already takes part in its group. If the group has lost its majority, restart this replica first";
+        }
+        if (!recovery.getSilentVoterIds().isEmpty()) {
+            return "replicas " + String.join(", ", recovery.getSilentVoterIds())
+                    + " have not answered it. Restore the keys"
+                    + " of each lost one with `troth backup restore-keys`, and start it at its former address";
+        }
+        RaftReplicaState ownState = Objects.requireNonNull(recovery.getStates().get(replicaId));
+        for (var entry : recovery.getStates().entrySet()) {
+            if (entry.getValue().getRecovered()) {
+                return entry.getKey() + " still takes part in the group. Restart that replica first";
+            }
+        }
+        if (recovery.getCertifiedHeight() == 0) {
+            return "no replica that has answered it has a certified block. Start the survivor, or restore a backup";
+        }
+        for (var entry : recovery.getStates().entrySet()) {
+            if (recovery.hasLogWithCertifiedBlocks()
+                    && LogPosition.of(ownState).isBefore(LogPosition.of(entry.getValue()))) {
+                return entry.getKey() + " has a more recent log. Run the command for that replica";
+            }
+        }
+        return findArchiveRefusal(/* acceptsDataLoss= */ true);
     }
 
     /** Returns why the organization's history cannot begin, or null if it can, or has begun on this authorization. */

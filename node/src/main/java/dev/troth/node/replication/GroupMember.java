@@ -1,10 +1,13 @@
 package dev.troth.node.replication;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.DeclaredDisks;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
 import dev.troth.proto.RaftSnapshot;
@@ -25,6 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** A replica from the moment its disk is read: it runs the recovery handshake, and then a {@link RaftParticipant}. */
 final class GroupMember {
     private static final Duration HANDSHAKE_RETRY_INTERVAL = Duration.ofMillis(50);
+
+    /** Exceeds the elections that a lost majority can have held unseen, so none of its entries outranks or matches a new one. */
+    private static final int SITE_RECOVERY_TERM_GAP = 1 << 20;
+
+    private static final String ABANDONED_DISK_REASON =
+            "its disk is from before a site recovery, and may have blocks that the"
+                    + " organization has abandoned. Move its data directory away";
 
     private final Environment environment;
     private final SerialExecutor executor;
@@ -49,6 +59,13 @@ final class GroupMember {
      * process of each replica, so that a replica that was cut off ever since cannot authorize a later installation.
      */
     private @Nullable Map<String, Long> authorizedIncarnations;
+
+    /** The processes that an operator's declaration for the whole group covers: those that had asked this one by then. */
+    private Map<String, Long> declaredIncarnations = Map.of();
+
+    private DeclaredDisks declaredDisks = DeclaredDisks.DECLARED_DISKS_UNSPECIFIED;
+
+    private boolean hasMissedSiteRecovery;
 
     private @Nullable RaftParticipant participant;
 
@@ -99,12 +116,37 @@ final class GroupMember {
         if (!probe.hasState()) {
             answerRecovery(senderId, probe);
         } else if (probe.getNonce() == incarnation && !recovery.isRecovered()) {
+            if (showsMissedSiteRecovery(probe.getState())) {
+                hasMissedSiteRecovery = true;
+                return;
+            }
+            hasMissedSiteRecovery &= probe.getState().getDeclaredDisks() != DeclaredDisks.DECLARED_DISKS_ALL;
+            if (hasMissedSiteRecovery) {
+                return;
+            }
             recovery.addAnswer(senderId, probe.getState());
             if (recovery.isFirstStart()) {
                 local.membership().saveRoster();
                 local.store().clearLoss();
             }
+            if (isCoveredBy(probe.getState().getDeclaredDisks()) && recovery.hasLogWithCertifiedBlocks()) {
+                recovery.declareBound(findDeclaredPosition());
+            }
         }
+    }
+
+    /** A data directory without a term is empty, or was restored from a backup. */
+    private boolean showsMissedSiteRecovery(RaftReplicaState answer) {
+        int ownTerm = local.store().getVote().getTerm();
+        return certifiedHeight > 0
+                && ownTerm > 0
+                && answer.getTerm() - ownTerm > SITE_RECOVERY_TERM_GAP / 2
+                && answer.getDeclaredDisks() != DeclaredDisks.DECLARED_DISKS_ALL;
+    }
+
+    private boolean isCoveredBy(DeclaredDisks disks) {
+        return disks == DeclaredDisks.DECLARED_DISKS_ALL
+                || (disks == DeclaredDisks.DECLARED_DISKS_KEPT && recovery.hasKeptOwnDisk());
     }
 
     /** Any thread may call this. */
@@ -123,6 +165,12 @@ final class GroupMember {
         local.store().enableMirroring();
     }
 
+    /** Returns why no declaration may use this disk, or null. */
+    @Nullable
+    String findAbandonedDiskRefusal() {
+        return hasMissedSiteRecovery && !recovery.isRecovered() ? ABANDONED_DISK_REASON : null;
+    }
+
     DeclarationRules getDeclarationRules() {
         return declarationRules;
     }
@@ -132,14 +180,68 @@ final class GroupMember {
      * recent one that remains, or continues from its archive if that is further. Requires that the {@link DeclarationRules} allow it.
      */
     void declareDiskIntact(LongUnaryOperator leaderTermReader) {
-        if (recovery.isRecovered() || recovery.hasKeptOwnDisk()) {
-            recovery.declareBound(recovery.findCommittedPosition());
-        } else if (recovery.hasLogWithCertifiedBlocks()) {
-            recovery.declareBound(LogPosition.of(recovery.findLatestState()));
+        if (recovery.isRecovered() || recovery.hasKeptOwnDisk() || recovery.hasLogWithCertifiedBlocks()) {
+            recovery.declareBound(findDeclaredPosition());
         } else {
             replaceLogWithArchive(Math.toIntExact(leaderTermReader.applyAsLong(certifiedHeight)));
             recovery.declareBound(restored.getLastPosition());
         }
+    }
+
+    private LogPosition findDeclaredPosition() {
+        return recovery.isRecovered() || recovery.hasKeptOwnDisk()
+                ? recovery.findCommittedPosition()
+                : LogPosition.of(recovery.findLatestState());
+    }
+
+    /** Passes a declaration on to the other members' running processes. */
+    void declareOtherDisks(DeclaredDisks disks) {
+        declaredDisks = disks;
+        declaredIncarnations = Map.copyOf(answeredIncarnations);
+    }
+
+    /** Returns why {@link #recoverSite} would be unsafe, or null. {@code receivedHeaders} has the last header that each peer holds. */
+    @Nullable
+    String findSiteRefusal(Map<String, BlockHeader> receivedHeaders) {
+        String refusal = declarationRules.findSiteRefusal();
+        if (refusal != null) {
+            return refusal;
+        }
+        // Otherwise the archive replaces the log.
+        boolean continuesLog = recovery.hasLogWithCertifiedBlocks();
+        for (var entry : receivedHeaders.entrySet()) {
+            long height = entry.getValue().getHeight();
+            ByteString block = height > 0 && height <= certifiedHeight
+                    ? local.archiveReader().apply(height)
+                    : null;
+            if (height > certifiedHeight && continuesLog) {
+                block = restored.readBlock(height);
+            }
+            // A block has a random salt and its leader's term, so equal inputs imply an equal log up to that height.
+            if (block == null
+                    || !Hashes.hashInputs(block).equals(entry.getValue().getInputsHash())) {
+                return entry.getKey() + " has received a block at height=" + height
+                        + " that this replica lacks (it ends at height="
+                        + (continuesLog ? restored.getLastHeight() : certifiedHeight)
+                        + "), so continuing would begin a second history. Restore a disk or a backup that has this block."
+                        + " If none exists, the other organizations must run `troth organization retire`";
+            }
+        }
+        return null;
+    }
+
+    /** Makes all members continue from this replica's history. Requires that {@link #findSiteRefusal} allows it. */
+    void recoverSite(LongUnaryOperator leaderTermReader) {
+        long knownTerm = Math.max(
+                Math.max(recovery.getHighestTerm(), local.store().getVote().getTerm()),
+                leaderTermReader.applyAsLong(certifiedHeight));
+        local.store()
+                .writeVote(RaftVote.newBuilder()
+                        .setTerm(Math.toIntExact(knownTerm + SITE_RECOVERY_TERM_GAP))
+                        .setCandidateId(replicaId)
+                        .build());
+        declareDiskIntact(leaderTermReader);
+        declareOtherDisks(DeclaredDisks.DECLARED_DISKS_ALL);
     }
 
     void authorizeFirstStart() {
@@ -190,6 +292,8 @@ final class GroupMember {
         if (leaderId == null && !mesh.isMember(replicaId)) {
             waitReason = "waiting for a key set change, because key epoch " + keySet.getEpoch() + " does not list "
                     + replicaId;
+        } else if (findAbandonedDiskRefusal() != null) {
+            waitReason = "waiting for an operator, because " + ABANDONED_DISK_REASON;
         } else if (!recovery.isRecovered()) {
             waitReason = recovery.describeWait(local.store().getLoss().isCorruption(), leaderId != null);
         }
@@ -230,6 +334,9 @@ final class GroupMember {
         if (authorizedIncarnations != null && !recovery.isRecovered()) {
             long authorized = authorizedIncarnations.computeIfAbsent(senderId, _ -> request.getNonce());
             state.setFirstStartAuthorized(authorized == request.getNonce());
+        }
+        if (Long.valueOf(request.getNonce()).equals(declaredIncarnations.get(senderId))) {
+            state.setDeclaredDisks(declaredDisks);
         }
         mesh.send(
                 senderId,

@@ -7,6 +7,8 @@ import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.DeclaredDisks;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftEntry;
@@ -16,6 +18,7 @@ import dev.troth.proto.StateProbe;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -139,15 +142,36 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<Void> declareDiskIntact(boolean acceptsDataLoss, Runnable beforeEffect) {
-        return applyDeclaration(rules -> rules.findDiskRefusal(acceptsDataLoss), started -> {
+        return applyDeclaration(started -> started.getDeclarationRules().findDiskRefusal(acceptsDataLoss), started -> {
             beforeEffect.run();
             started.declareDiskIntact(Objects.requireNonNull(listener)::readLeaderTerm);
         });
     }
 
     @Override
+    public CompletableFuture<Void> declareGroupIntact(boolean acceptsDataLoss, Runnable beforeEffect) {
+        return declareDiskIntact(acceptsDataLoss, () -> {
+            beforeEffect.run();
+            Objects.requireNonNull(member).declareOtherDisks(DeclaredDisks.DECLARED_DISKS_KEPT);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> checkSiteRecovery() {
+        return applyDeclaration(started -> started.findSiteRefusal(Map.of()), _ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> recoverSite(Map<String, BlockHeader> receivedHeaders, Runnable beforeEffect) {
+        return applyDeclaration(started -> started.findSiteRefusal(receivedHeaders), started -> {
+            beforeEffect.run();
+            started.recoverSite(Objects.requireNonNull(listener)::readLeaderTerm);
+        });
+    }
+
+    @Override
     public CompletableFuture<Void> authorizeFirstStart(Runnable beforeEffect) {
-        return applyDeclaration(DeclarationRules::findFirstStartRefusal, started -> {
+        return applyDeclaration(started -> started.getDeclarationRules().findFirstStartRefusal(), started -> {
             beforeEffect.run();
             started.authorizeFirstStart();
         });
@@ -197,11 +221,14 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     private CompletableFuture<Void> applyDeclaration(
-            Function<DeclarationRules, @Nullable String> refusalFinder, Consumer<GroupMember> effect) {
+            Function<GroupMember, @Nullable String> refusalFinder, Consumer<GroupMember> effect) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         executor.execute(() -> {
             GroupMember started = Objects.requireNonNull(member);
-            String refusal = refusalFinder.apply(started.getDeclarationRules());
+            String refusal = started.findAbandonedDiskRefusal();
+            if (refusal == null) {
+                refusal = refusalFinder.apply(started);
+            }
             if (refusal == null) {
                 effect.accept(started);
                 result.complete(null);

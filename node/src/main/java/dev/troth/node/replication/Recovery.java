@@ -185,8 +185,8 @@ final class Recovery {
             return "waiting for other members, because the organization has a history and replicas "
                     + String.join(", ", getDisklessIds(voterIds))
                     + " have lost their disks. Start every current member. If there is no other,"
-                    + " `troth replica declare-disk-intact` for those replicas continues from the most recent log that"
-                    + " remains, and may lose acknowledged data";
+                    + " `troth replica recover-site` for the survivor continues from its log, and may lose acknowledged data."
+                    + " Unlike `troth replica declare-disk-intact`, it first checks that no peer has seen more";
         }
         String wait = minimumPosition == null
                 ? "waiting for replicas " + String.join(", ", silentIds) + " to report their logs"

@@ -1,7 +1,9 @@
 package dev.troth.node.replication;
 
 import com.google.protobuf.ByteString;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.KeySet;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,18 @@ public interface ReplicatedLog {
      * {@code INVALID_STATE} {@code ApiException} if the replica knows better; otherwise {@code beforeEffect} runs first.
      */
     CompletableFuture<Void> declareDiskIntact(boolean acceptsDataLoss, Runnable beforeEffect);
+
+    /** Like {@link #declareDiskIntact}, and also covers each other running replica that has kept its disk. */
+    CompletableFuture<Void> declareGroupIntact(boolean acceptsDataLoss, Runnable beforeEffect);
+
+    /** Fails as {@link #recoverSite} would for any peers, and changes nothing. */
+    CompletableFuture<Void> checkSiteRecovery();
+
+    /**
+     * Makes all members continue from this replica's history, unless it lacks one of {@code receivedHeaders}, the last header that each
+     * peer holds. Fails, or runs {@code beforeEffect}, as {@link #declareDiskIntact} does.
+     */
+    CompletableFuture<Void> recoverSite(Map<String, BlockHeader> receivedHeaders, Runnable beforeEffect);
 
     /**
      * Lets the running processes of this group begin a history on empty disks, on an operator's word that it has never had one. Fails, or

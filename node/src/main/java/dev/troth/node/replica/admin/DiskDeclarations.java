@@ -14,6 +14,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.OperatorAction;
 import dev.troth.proto.PendingDeclarations;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.json.InputErrors;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class DiskDeclarations {
     private final String replicaId;
     private final ByteString startId;
     private final ReplicatedLog log;
+    private final SiteRecovery siteRecovery;
     private final CommandRouter router;
     private final Executor executor;
 
@@ -52,10 +54,12 @@ public final class DiskDeclarations {
             RandomGenerator random,
             String replicaId,
             ReplicatedLog log,
+            SiteRecovery siteRecovery,
             CommandRouter router,
             Executor executor) {
         this.replicaId = replicaId;
         this.log = log;
+        this.siteRecovery = siteRecovery;
         this.router = router;
         this.executor = executor;
         startId = StartIdFile.createId(disk, random);
@@ -76,22 +80,45 @@ public final class DiskDeclarations {
                     "start_id is not that of the running process of replica " + replicaId
                             + "; run the command again on its host, as a user who can read its data directory");
         }
+        if (request.getRecoverSite() && !request.getAcceptDataLoss()) {
+            throw InputErrors.create(
+                    "recover_site requires accept_data_loss (--accept-data-loss): the lost replicas may have"
+                            + " certified blocks that no other replica or peer has, and what those acknowledged to clients is lost");
+        }
+        if (request.getBootstrap() && (request.getRecoverSite() || request.getWholeGroup())) {
+            throw InputErrors.create("bootstrap excludes recover_site and whole_group");
+        }
         OperatorAction action = OperatorAction.newBuilder()
                 .setReplicaId(replicaId)
-                .setAction(
-                        request.getBootstrap()
-                                ? "bootstrap"
-                                : "declare-disk-intact" + (request.getAcceptDataLoss() ? " --accept-data-loss" : ""))
+                .setAction(describeAction(request))
                 .setReason(request.getReason())
                 .build();
         CommandBatch batch = CommandBatch.newBuilder()
                 .setCaller(caller)
                 .addCommands(Command.newBuilder().setRecordOperatorAction(action))
                 .build();
-        CompletableFuture<Void> applied = request.getBootstrap()
-                ? log.authorizeFirstStart(() -> addBatch(batch))
-                : log.declareDiskIntact(request.getAcceptDataLoss(), () -> addBatch(batch));
-        return applied.thenComposeAsync(_ -> submitBatch(batch), executor);
+        return applyToLog(request, () -> addBatch(batch)).thenComposeAsync(_ -> submitBatch(batch), executor);
+    }
+
+    private static String describeAction(DeclareDiskIntactRequest request) {
+        if (request.getBootstrap()) {
+            return "bootstrap";
+        }
+        return (request.getRecoverSite() ? "recover-site" : "declare-disk-intact")
+                + (request.getWholeGroup() ? " --whole-group" : "")
+                + (request.getAcceptDataLoss() ? " --accept-data-loss" : "");
+    }
+
+    private CompletableFuture<Void> applyToLog(DeclareDiskIntactRequest request, Runnable beforeEffect) {
+        if (request.getBootstrap()) {
+            return log.authorizeFirstStart(beforeEffect);
+        }
+        if (request.getRecoverSite()) {
+            return siteRecovery.recoverSite(beforeEffect);
+        }
+        return request.getWholeGroup()
+                ? log.declareGroupIntact(request.getAcceptDataLoss(), beforeEffect)
+                : log.declareDiskIntact(request.getAcceptDataLoss(), beforeEffect);
     }
 
     /** Call it periodically on the executor, while the replica is caught up. */

@@ -1,0 +1,54 @@
+# Site recovery
+
+## Problem
+
+Two of three replicas in one building burn. The survivor cannot certify a block alone, so it cannot even replace them. The manual said
+in one place to back the secret files up, and in another to keep them on the replica's host only. An operator who had copied them anyway could
+declare two empty disks intact. That asked nobody, so a survivor that lagged began a second history, and halted when a peer contradicted it.
+
+## Decision
+
+The lost identities run once more on empty disks, and one declaration at the survivor lets all of them continue. Ordinary key rotation and
+replacement then remove them. No rule, certificate or format changes, and an auditor sees one more operator action.
+
+| Part | Choice | Why |
+| --- | --- | --- |
+| Question | Each peer's leader reports the last certificate that it has accepted, after a linearizable read | Its inbox runs ahead of its log, and a leader without a majority may be stale |
+| Comparison | The header's `inputs_hash` against the block in the survivor's archive or Raft log | A block has a random salt and its term, so equal inputs imply an equal log. A peer can hold a certificate whose signatures never reached the survivor |
+| Silence | Refused, with no override | The silent peer may be the only one that saw a block |
+| Liveness | Every peer must report the organization unreachable. During the survey no replica that hears the survivor says that it is current | The likeliest mistake is a cut link between two sites |
+| Whole group | The survivor's recovery answers carry the declaration, for the processes that had asked by then | As for a first start. A later process may have another disk |
+| Key backup | One file for each replica: AES-256-GCM and PBKDF2 (600,000 iterations) from the JDK | No host needs another's key. It cannot contain `membership/` |
+
+## Rejected
+
+These were judged by reading, and not built.
+
+| Option | Why not |
+| --- | --- |
+| Compare the cursors in peers' subscriptions, which also works with 0.3.0 | A count cannot tell the survivor's uncommitted block from another at that height. A deposed leader subscribes too |
+| Compare certified headers only | It would retire an organization whose survivor lacks only signatures |
+| Sign a new key set offline with the backed-up keys | It needs a second way to write a block and to change Raft's voters. It would spare the takeover of the lost addresses |
+| Ask the peers' APIs | That needs a token of each, and a port that only their clients reach |
+| Encrypt to a public key | Anyone could then produce a backup, with another `admin_token` in its configuration |
+
+## The lost replicas return
+
+| When and how | Result |
+| --- | --- |
+| They serve a peer during the survey | Refused |
+| They start again after the recovery | They need the survivor's answer. Its term has jumped by 2^20, which marks their disks as abandoned: they wait, and refuse every declaration |
+| After their replacement | The group and the peers drop their connections |
+| They never stopped, and were cut off from everybody | They answer their own clients from a second history. No protocol can reach them, so the operator must turn them off |
+
+A peer could also fetch an unseen block from a returned archive, until it has accepted one message of the continued history. The temporary hosts hold the
+addresses meanwhile, and the key rotation sends every peer such a message, so the procedure rotates before it replaces.
+
+## Wrong guesses
+
+- The first design only jumped the term, so that no old entry could win an election. But two returned disks would then have taken the survivor's log, and
+  executed it on their own state with keys that form a majority of their epoch. Hence the refusal of abandoned disks.
+- Halting such a disk was wrong too. The second survivor of five can hear the new term from a restored replica just before the declaration reaches it.
+- Making only the survivor say that it is not current was not enough: a second survivor, or a restored backup, looks like a running majority.
+
+`declare-disk-intact` for empty disks still asks no peer, because the manual of 0.3.0 describes it. The wait reason now names `recover-site` first.

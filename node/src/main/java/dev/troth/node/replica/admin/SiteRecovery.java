@@ -1,0 +1,100 @@
+package dev.troth.node.replica.admin;
+
+import dev.troth.core.block.ChainState;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.node.history.BlockHistory;
+import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
+import dev.troth.proto.Reachability;
+import dev.troth.proto.ReceptionReport;
+import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Continues an organization that has lost a majority of its disks from this replica, if every peer confirms that it has seen no other
+ * history. See journal/site-recovery.md.
+ *
+ * @param initialHeight the highest certified block with which this replica started
+ */
+public record SiteRecovery(
+        Federation federationFile, BlockHistory history, long initialHeight, PeerStreams peers, ReplicatedLog log) {
+    /** Fails with an {@code ApiException} and changes nothing, or else runs {@code beforeEffect} first. */
+    CompletableFuture<Void> recoverSite(Runnable beforeEffect) {
+        return log.checkSiteRecovery().thenCompose(_ -> {
+            List<String> peerIds = listPeerIds();
+            return peers.surveyPeers(peerIds)
+                    .thenCompose(reports -> log.recoverSite(extractHeaders(peerIds, reports), beforeEffect));
+        });
+    }
+
+    private List<String> listPeerIds() {
+        ChainState state = history.getChainState();
+        if (state == null || state.getHeight() < initialHeight) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "the replica is still executing its archive, up to height=" + initialHeight);
+        }
+        InboxState inbox = state.getInboxState();
+        for (Organization listed : federationFile.getOrganizationsList()) {
+            if (KeySets.findInitialKeySet(inbox.getFederation(), listed.getId()) == null) {
+                throw createRefusal(
+                        "the federation file lists " + listed.getId() + ", which a lost block may have admitted,"
+                                + " and which cannot be asked. If its status shows received_count=0 for this organization, restart"
+                                + " this replica with a file that omits it");
+            }
+        }
+        return inbox.getFederation().getOrganizationsList().stream()
+                .map(Organization::getId)
+                .filter(inbox::hasPeer)
+                .toList();
+    }
+
+    private static Map<String, BlockHeader> extractHeaders(List<String> peerIds, Map<String, ReceptionReport> reports) {
+        List<String> connectedIds = reports.entrySet().stream()
+                .filter(entry -> entry.getValue().getReachability() == Reachability.REACHABILITY_REACHABLE)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!connectedIds.isEmpty()) {
+            throw createRefusal(
+                    String.join(", ", connectedIds) + " can still reach a running majority of this organization,"
+                            + " so the other replicas are cut off and not lost. Repair the link, or turn them off");
+        }
+        List<String> silentIds = peerIds.stream()
+                .filter(id -> reports.getOrDefault(id, ReceptionReport.getDefaultInstance())
+                                .getReachability()
+                        != Reachability.REACHABILITY_UNREACHABLE)
+                .toList();
+        if (!silentIds.isEmpty()) {
+            throw createRefusal(
+                    String.join(", ", silentIds) + " did not confirm what it has received, and may hold a block that"
+                            + " this replica lacks. A peer needs a majority, release 0.4.0 or later, and a direct link from this replica to"
+                            + " its leader. If it can never answer, the other organizations must run `troth organization retire`");
+        }
+        Map<String, BlockHeader> headers = new TreeMap<>();
+        reports.forEach((peerId, report) -> {
+            try {
+                if (report.hasLastCertificate()) {
+                    headers.put(peerId, Certificates.parseHeader(report.getLastCertificate()));
+                }
+            } catch (VerificationException exception) {
+                throw createRefusal(peerId + " sent a malformed last_certificate: " + exception.getMessage());
+            }
+        });
+        return headers;
+    }
+
+    private static ApiException createRefusal(String reason) {
+        return ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, "the site cannot be recovered: " + reason);
+    }
+}

@@ -1,0 +1,479 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedNetwork;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The participant loses its leader and one follower. The block monitor fails a test in which a height gets a second block. */
+class SiteRecoveryTest extends TwoOrganizationScenario {
+    private final SimulatedNetwork network = simulation.getNetwork();
+    private final List<SimulatedReplica> restored = new ArrayList<>();
+    private SimulatedReplica survivor;
+    private List<SimulatedReplica> pair;
+
+    @BeforeEach
+    void selectSurvivor() {
+        survivor = findFollower();
+        pair = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(survivor))
+                .toList();
+        call(home.findLeader(), openRound("round", 1_000, ofSeconds(500)));
+        call(survivor, submit("first"));
+        simulation.runFor(ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 107, 119, 133, 151, 178, 204, 260})
+    void keepsEveryAcknowledgedPledgeIfThePairIsLostUnderLoad(int lossMillis) {
+        List<CompletableFuture<Pledge>> replies = new ArrayList<>();
+        for (int millis = 0; millis < lossMillis; millis++) {
+            replies.add(send(pair.getFirst(), submit("pledge-" + millis)));
+            simulation.runFor(ofMillis(1));
+        }
+        losePair();
+        restorePair();
+
+        await(recoverSite(survivor));
+
+        assertThatPledgesClear();
+        for (int index = 0; index < replies.size(); index++) {
+            if (!replies.get(index).isCompletedExceptionally()) {
+                assertThat(call(survivor, submit("pledge-" + index))
+                                .getReceipt()
+                                .getMessage())
+                        .isEqualTo(replies.get(index).join().getReceipt().getMessage());
+            }
+        }
+    }
+
+    @Test
+    void continuesIfThePeerHasABlockThatOnlyTheSurvivorsRaftLogHolds() {
+        network.setFrameInterceptor((sender, receiver, frame) -> receiver.equals(survivor.getMachine())
+                        && sender.getOrganizationId().equals(participant.getId())
+                        && isOnChannel(frame, GroupChannel.CERTIFICATION, GroupChannel.BLOCK_TRANSFER)
+                ? List.of()
+                : List.of(frame));
+        call(participant.findLeader(), submit("uncertified"));
+        losePair();
+        network.setFrameInterceptor((_, _, frame) -> List.of(frame));
+        restorePair();
+        assertThat(getReceivedHeight()).isGreaterThan(survivor.getStatus().getCertifiedHeight());
+
+        await(recoverSite(survivor));
+
+        assertThatPledgesClear();
+    }
+
+    @Test
+    void refusesIfThePeerHasABlockThatTheSurvivorLacks() {
+        sendPledgeWithoutSurvivor();
+        losePair();
+        restorePair();
+
+        assertRefusal(
+                survivor, "org-1 has received a block at height=" + getReceivedHeight(), "troth organization retire");
+    }
+
+    @Test
+    void refusesIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight() {
+        survivor = participant.findLeader();
+        pair = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(survivor))
+                .toList();
+        // Only its Raft messages are lost, so it confirms the time and appends blocks that no follower gets.
+        network.setFrameInterceptor(
+                (sender, _, frame) -> sender.equals(survivor.getMachine()) && isOnChannel(frame, GroupChannel.RAFT)
+                        ? List.of()
+                        : List.of(frame));
+        for (int index = 0; index < 30; index++) {
+            var _ = send(survivor, putResource("uncommitted-" + index));
+            simulation.runFor(ofMillis(10));
+        }
+        network.isolate(List.of(survivor.getMachine()));
+        network.setFrameInterceptor((_, _, frame) -> List.of(frame));
+        simulation.runFor(ofSeconds(5));
+        call(pair.getFirst(), submit("other-branch"));
+        losePair();
+        restorePair();
+
+        assertThatThrownBy(() -> await(recoverSite(survivor))).satisfies(failure -> {
+            String message = Objects.requireNonNull(failure.getMessage());
+            assertThat(message).contains("org-1 has received a block at height=" + getReceivedHeight());
+            assertThat(Long.parseLong(message.replaceAll(".*it ends at height=([0-9]+).*", "$1")))
+                    .isGreaterThanOrEqualTo(getReceivedHeight());
+        });
+    }
+
+    @Test
+    void continuesFromARestoredBackupThatHasThePeersBlock() {
+        sendPledgeWithoutSurvivor();
+        simulation.runFor(ofSeconds(1));
+        SimulatedStorage.Snapshot snapshot =
+                pair.getFirst().getMachine().getStorage().takeSnapshot();
+        losePair();
+        restorePair();
+        SimulatedReplica holder = restored.getFirst();
+        Runnable restart = holder.beginOutage(SimulatedMachine::losePower);
+        SimulatedStorage storage = holder.getMachine().getStorage();
+        storage.restoreSnapshot(snapshot);
+        DiskFaults.deleteFiles(storage, "raft");
+        DiskFaults.deleteFiles(storage, "membership");
+        storage.eraseStateStore();
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+        assertRefusal(survivor, holder.getId() + " first");
+
+        await(recoverSite(holder));
+
+        assertThatPledgesClear();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void refusesUntilAPeerHasAMajorityAgain(int stoppedCount) {
+        losePair();
+        restorePair();
+        SimulatedReplica leader = home.findLeader();
+        List<Runnable> restarts = home.getReplicas().stream()
+                .filter(replica -> stoppedCount == 3 || !replica.equals(leader))
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        assertRefusal(survivor, "org-1 did not confirm what it has received", "troth organization retire");
+
+        restarts.forEach(Runnable::run);
+        waitUntilReady(home);
+        await(recoverSite(survivor));
+
+        assertThatPledgesClear();
+    }
+
+    @Test
+    void refusesIfThePairStillServesThePeer() {
+        network.partition(List.of(survivor.getMachine()), listMachines(pair));
+        restorePair();
+
+        assertRefusal(survivor, "org-1 can still reach a running majority");
+    }
+
+    @Test
+    void refusesAnUnpreparedGroupAndAnIncompleteRequest() {
+        assertThatThrownBy(() -> await(recoverSite(survivor))).hasMessageContaining("restart this replica first");
+        losePair();
+        survivor.beginOutage(SimulatedMachine::crash).run();
+        simulation.runFor(ofSeconds(2));
+        assertRefusal(survivor, "have not answered it");
+        restorePair();
+        assertRefusal(restored.getFirst(), survivor.getId() + " has a more recent log");
+
+        assertThatThrownBy(() -> await(declare(survivor, createRequest().setRecoverSite(true))))
+                .hasMessageContaining("requires accept_data_loss");
+        DeclareDiskIntactRequest signed =
+                survivor.signDeclaration(createRequest().setAcceptDataLoss(true));
+        for (var altered : List.of(
+                signed.toBuilder().setRecoverSite(true), signed.toBuilder().setWholeGroup(true))) {
+            assertRefused(
+                    survivor,
+                    service -> service.declareDiskIntact(ADMIN, altered.build()),
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+        }
+    }
+
+    @Test
+    void refusesIfTheFederationFileListsAnOrganizationThatALostBlockMayHaveAdmitted() {
+        losePair();
+        restorePair();
+        Member member = participant.getKeySet().getMembersList().stream()
+                .filter(candidate -> candidate.getId().equals(survivor.getId()))
+                .findFirst()
+                .orElseThrow();
+        survivor.decommission();
+        SimulatedStorage.Snapshot snapshot = survivor.getMachine().getStorage().takeSnapshot();
+        var newcomer = new SimulatedOrganization(context, "org-3", 3, monitor);
+        survivor = participant.startReplica(
+                member,
+                createFederation().toBuilder()
+                        .addOrganizations(newcomer.getDescription())
+                        .build());
+        Runnable restart = survivor.beginOutage(SimulatedMachine::losePower);
+        survivor.getMachine().getStorage().restoreSnapshot(snapshot);
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+
+        assertRefusal(survivor, "the federation file lists org-3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresAPairThatReturnsWithUnseenBlocksAfterItsReplacement(boolean hasKeptRunning) {
+        certifyUnseenBlocks();
+        pair.forEach(replica -> replica.getMachine().pause());
+        restorePair();
+        await(recoverSite(survivor));
+        replaceRestoredPair();
+
+        network.heal();
+        for (SimulatedReplica replica : pair) {
+            replica.getMachine().resume();
+            if (!hasKeptRunning) {
+                replica.beginOutage(SimulatedMachine::losePower).run();
+            }
+        }
+        simulation.runFor(ofSeconds(30));
+
+        assertThatPledgesClear();
+        assertThat(readLogText())
+                .containsOnlyOnce("recover-site --accept-data-loss")
+                .containsOnlyOnce("a fire");
+        var request = GetResourceRequest.newBuilder().setName("unseen").build();
+        assertRefused(survivor, service -> service.getResource(ADMIN, request), ErrorCode.ERROR_CODE_NOT_FOUND);
+    }
+
+    @Test
+    void neverUsesTheDisksOfAPairThatRegainsItsAddressesAfterAKeyRotation() {
+        certifyUnseenBlocks();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        KeySet.Builder next = participant.getKeySet().toBuilder().setEpoch(1);
+        next.getMembersBuilderList().stream()
+                .filter(member -> member.getId().equals(restored.getFirst().getId()))
+                .forEach(member -> member.setPublicKey(
+                        participant.generateKey(member.getId()).getPublicKey()));
+        call(survivor, service -> service.changeKeySet(ADMIN, next.build()));
+        simulation.runFor(ofSeconds(2));
+
+        List<Runnable> restarts = restored.stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList();
+        List<SimulatedStorage.Snapshot> recoveredDisks =
+                restored.stream().map(SiteRecoveryTest::takeSnapshot).toList();
+        for (int index = 0; index < restored.size(); index++) {
+            restoreMachine(restored.get(index), takeSnapshot(pair.get(index)));
+        }
+        restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(30));
+
+        for (int index = 0; index < restored.size(); index++) {
+            SimulatedReplica returned = restored.get(index);
+            assertThat(returned.getStatus().getWaitReason()).contains("from before a site recovery");
+            assertThatThrownBy(() -> await(declare(returned, createRequest())))
+                    .hasMessageContaining("from before a site recovery");
+            Runnable restart = returned.beginOutage(SimulatedMachine::losePower);
+            restoreMachine(returned, recoveredDisks.get(index));
+            restart.run();
+        }
+        assertThatPledgesClear();
+    }
+
+    /** Passes only while nothing fences a pair that has never stopped. */
+    @Test
+    @Tag("known-issue")
+    void forksIfAnIsolatedPairServesAClientAfterTheRecovery() {
+        network.isolate(listMachines(pair));
+        simulation.runFor(ofSeconds(5));
+        restorePair();
+        network.partition(listMachines(pair), listMachines(restored));
+        await(recoverSite(survivor));
+
+        assertThatThrownBy(() -> call(pair.getFirst(), putResource("second-history")))
+                .hasStackTraceContaining("was certified with two different headers");
+    }
+
+    @Test
+    void declaresTheKeptDisksOfAWholeGroupWithOneRequest() {
+        pair.getLast().decommission();
+        participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList()
+                .forEach(Runnable::run);
+        simulation.runFor(ofSeconds(5));
+
+        await(declare(survivor, createRequest().setWholeGroup(true)));
+
+        waitUntilReady(participant);
+        assertThat(readLogText()).containsOnlyOnce("declare-disk-intact --whole-group");
+        pair.getFirst().beginOutage(SimulatedMachine::losePower).run();
+        simulation.runFor(ofSeconds(10));
+        assertThat(pair.getFirst().getStatus().getWaitReason()).contains("to report their logs");
+    }
+
+    @Test
+    void omitsEmptyDisksFromADeclarationForTheWholeGroup() {
+        losePair();
+        restorePair();
+
+        var _ = declare(survivor, createRequest().setWholeGroup(true));
+        simulation.runFor(ofSeconds(15));
+
+        assertThat(restored)
+                .allSatisfy(replica ->
+                        assertThat(replica.getStatus().getWaitReason()).contains("recover-site"));
+    }
+
+    private void sendPledgeWithoutSurvivor() {
+        network.isolate(List.of(survivor.getMachine()));
+        simulation.runFor(ofSeconds(5));
+        call(pair.getFirst(), submit("seen-by-the-peer"));
+    }
+
+    private void certifyUnseenBlocks() {
+        network.isolate(listMachines(pair));
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        call(pair.getFirst(), putResource("unseen"));
+        var _ = send(pair.getFirst(), submit("unseen"));
+        simulation.runFor(ofSeconds(10));
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+    }
+
+    private void losePair() {
+        pair.forEach(SimulatedReplica::decommission);
+        network.heal();
+    }
+
+    /** Starts new machines with the pair's keys, which take over its addresses, and restarts the survivor. */
+    private void restorePair() {
+        Runnable restart = survivor.beginOutage(SimulatedMachine::crash);
+        for (Member member : participant.getKeySet().getMembersList()) {
+            if (!member.getId().equals(survivor.getId())) {
+                restored.add(participant.startReplica(member, createFederation()));
+            }
+        }
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+    }
+
+    private void replaceRestoredPair() {
+        KeySet keySet = participant.getKeySet();
+        for (SimulatedReplica replaced : List.copyOf(restored)) {
+            waitUntilRecovered();
+            Member successor = participant.createNextMember();
+            restored.add(participant.startReplica(successor, createFederation()));
+            int index =
+                    keySet.getMembersList().stream().map(Member::getId).toList().indexOf(replaced.getId());
+            KeySet next = keySet.toBuilder()
+                    .setEpoch(keySet.getEpoch() + 1)
+                    .setMembers(index, successor)
+                    .build();
+            call(survivor, service -> service.changeKeySet(ADMIN, next));
+            simulation.runFor(ofSeconds(15));
+            replaced.decommission();
+            restored.remove(replaced);
+            keySet = next;
+        }
+    }
+
+    private void waitUntilRecovered() {
+        simulation.runUntil(
+                "the survivor and the new machines are ready",
+                () -> survivor.getStatus().getReady()
+                        && restored.stream()
+                                .allMatch(replica -> replica.getStatus().getReady()),
+                ofSeconds(60));
+    }
+
+    private void assertThatPledgesClear() {
+        waitUntilRecovered();
+        simulation.runFor(ofSeconds(15));
+        assertThat(call(survivor, submit("after")).hasReceipt()).isTrue();
+        assertThat(List.of(survivor, home.findLeader()))
+                .flatMap(replica -> replica.getStatus().getPeersList().stream()
+                        .map(peer -> peer.getConflictsCount())
+                        .toList())
+                .containsOnly(0);
+    }
+
+    /** Also checks that the refusal has changed nothing. */
+    private void assertRefusal(SimulatedReplica replica, String... expectedTexts) {
+        long term = survivor.getStatus().getTerm();
+        assertThatThrownBy(() -> await(recoverSite(replica))).hasMessageContainingAll(expectedTexts);
+        simulation.runFor(ofSeconds(10));
+        assertThat(survivor.getStatus().getTerm()).isEqualTo(term);
+        assertThat(survivor.getStatus().getWaitReason()).startsWith("waiting for");
+        assertThat(restored)
+                .allSatisfy(other ->
+                        assertThat(other.getStatus().getCommittedHeight()).isZero());
+    }
+
+    private long getReceivedHeight() {
+        var inbox = Objects.requireNonNull(home.findLeader().getHistory().getChainState())
+                .getInboxState();
+        return Certificates.getTrustedHeader(Objects.requireNonNull(inbox.getLastCertificate(participant.getId())))
+                .getHeight();
+    }
+
+    private CompletableFuture<ReplicaStatus> recoverSite(SimulatedReplica replica) {
+        return declare(replica, createRequest().setRecoverSite(true).setAcceptDataLoss(true));
+    }
+
+    private DeclareDiskIntactRequest.Builder createRequest() {
+        return DeclareDiskIntactRequest.newBuilder().setReason("a fire").setSignedAtMillis(simulation.getWallMillis());
+    }
+
+    private static CompletableFuture<ReplicaStatus> declare(
+            SimulatedReplica replica, DeclareDiskIntactRequest.Builder request) {
+        return send(replica, service -> service.declareDiskIntact(ADMIN, replica.signDeclaration(request)));
+    }
+
+    private Federation createFederation() {
+        return Federation.newBuilder()
+                .setId(SimulatedFederation.ID)
+                .setRulesVersion(context.getInitialRules().encode())
+                .addOrganizations(home.getDescription())
+                .addOrganizations(participant.getDescription())
+                .build();
+    }
+
+    private String readLogText() {
+        return LongStream.rangeClosed(1, survivor.getHistory().getCertifiedHeight())
+                .mapToObj(height ->
+                        survivor.getHistory().readBlock(height).getBlock().toString(ISO_8859_1))
+                .collect(Collectors.joining());
+    }
+
+    private static SimulatedStorage.Snapshot takeSnapshot(SimulatedReplica replica) {
+        return replica.getMachine().getStorage().takeSnapshot();
+    }
+
+    private static void restoreMachine(SimulatedReplica replica, SimulatedStorage.Snapshot snapshot) {
+        replica.getMachine().getStorage().restoreSnapshot(snapshot);
+        replica.getMachine().getStorage().restoreHostDirectory(snapshot);
+    }
+
+    private static boolean isOnChannel(ByteString frame, GroupChannel... channels) {
+        return List.of(channels).stream().anyMatch(channel -> frame.byteAt(0) == channel.getCode());
+    }
+
+    private static List<SimulatedMachine> listMachines(List<SimulatedReplica> replicas) {
+        return replicas.stream().map(SimulatedReplica::getMachine).toList();
+    }
+}
