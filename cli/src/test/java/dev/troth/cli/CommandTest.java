@@ -19,6 +19,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -360,6 +361,34 @@ class CommandTest {
                 .contains("is a backup of org-02");
         assertThat(runExactly("backup restore " + directory + " " + replica).err())
                 .contains("is not empty");
+    }
+
+    @Test
+    @Timeout(300)
+    void followsALogUntilItIsStopped(@TempDir Path backup, @TempDir Path output) throws InterruptedException {
+        Path archive = createBackup(backup).getParent();
+        Thread follower =
+                Thread.ofPlatform().start(() -> run("backup create " + backup + " --organization org-01 --follow"));
+        try {
+            for (String name : List.of("followed-1", "followed-2")) {
+                succeed("open org-01:" + name + " --target 1MW --deadline +1h --window +2h/1h");
+                succeed("cancel org-01:" + name);
+
+                String export =
+                        "audit export org-01:" + name + " --archive " + archive + " --output " + output.resolve(name);
+                while (!run(export).out().contains("aborted")) {
+                    assertThat(follower.join(Duration.ofMillis(200)))
+                            .as("the command has exited")
+                            .isFalse();
+                }
+            }
+        } finally {
+            follower.interrupt();
+            follower.join();
+        }
+
+        assertThat(succeed("audit replay --archive " + createBackup(backup).getParent()))
+                .contains("VALID");
     }
 
     @Test

@@ -43,6 +43,44 @@ class AuditCommandTest {
     }
 
     @Test
+    void exportsTheSameBundleThroughAnIndexAndRefusesTheIndexOfAnotherLog() {
+        Path output = directory.resolve("round.bundle");
+        for (String organizationId : List.of("a", "b")) {
+            Main.createCommandLine()
+                    .execute(
+                            "history",
+                            "update",
+                            directory.resolve(organizationId).toString(),
+                            "--archive=" + getArchive(organizationId),
+                            "--federation=" + FEDERATION);
+        }
+
+        Run foreign = run(
+                "export",
+                "a:evening-peak",
+                "--archive",
+                getArchive("a"),
+                "--index",
+                directory.resolve("b"),
+                "--output",
+                output);
+        assertThat(foreign.exitStatus()).isEqualTo(1);
+        assertThat(foreign.err()).contains("index");
+        assertThat(output).doesNotExist();
+
+        run(
+                "export",
+                "a:evening-peak",
+                "--archive",
+                getArchive("a"),
+                "--index",
+                directory.resolve("a"),
+                "--output",
+                output);
+        assertThat(output).hasSameBinaryContentAs(BUNDLE);
+    }
+
+    @Test
     void exportsVerifiesAndExplainsWithoutTheHome() {
         Path output = directory.resolve("part.bundle");
         assertThat(run("export", "a:evening-peak", "--participant", "--archive", getArchive("b"), "--output", output)
