@@ -26,7 +26,7 @@
 
 [admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md), [discarded-energy-locks](discarded-energy-locks.md),
 [device-fleets](device-fleets.md), [energy-history](energy-history.md), [escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [grants](grants.md),
-[lost-organization](lost-organization.md), [resource-ceiling](resource-ceiling.md), [stale-admin-put](stale-admin-put.md),
+[retirement](retirement.md), [resource-ceiling](resource-ceiling.md), [stale-admin-put](stale-admin-put.md),
 [unused-budget-blocks-round](unused-budget-blocks-round.md)
 
 ## Effects and notices

@@ -1,5 +1,6 @@
 """The API of one organization."""
 
+import copy
 import secrets
 import ssl
 import time
@@ -21,6 +22,7 @@ from .models import (
     PledgeTerms,
     Resource,
     ResourceTerms,
+    Retirement,
     Role,
     Round,
     RoundFilter,
@@ -29,10 +31,18 @@ from .models import (
     Token,
     Window,
 )
-from .receipts import normalize_terms, require_equal, verify_outcome, verify_pledge, verify_refusal
+from .receipts import (
+    normalize_terms,
+    require_equal,
+    verify_abandonment,
+    verify_admission,
+    verify_outcome,
+    verify_pledge,
+    verify_refusal,
+)
 
 _MAX_WAIT_SECONDS = 60.0
-_DECIDED_STATUSES = ("FINALIZED", "ABORTED")
+_DECIDED_STATUSES = ("FINALIZED", "ABORTED", "ABANDONED")
 # For each kind of write, the refusals that cover its earlier attempts too: its name is bound, or its round is closed.
 _CREATION_REFUSALS = ("ID_CONFLICT",)
 _CLOSED_ROUND_REFUSALS = ("DEADLINE_PASSED", "ROUND_DECIDED")
@@ -77,7 +87,7 @@ class Client:
         urls = federation.get_urls(organization_id) if urls is None else urls
         create_guard = partial(MembershipGuard, federation, organization_id) if check_membership else None
         self._transport = Transport(urls, token, ssl_context, failover_timeout, create_guard)
-        self._federation = federation
+        self._federation = copy.deepcopy(federation)
         self._organization_id = organization_id
         self._timeout = timeout
 
@@ -138,6 +148,11 @@ class Client:
     def revoke_token(self, name: str) -> None:
         self._send_request(Request("DELETE", _build_target("tokens", name), "name"))
 
+    def retire_organization(self, organization_id: str, reason: str, *, force: bool = False) -> Retirement:
+        """Repeat it until the state is RETIRED. With its own id, the organization leaves. Neither can be undone."""
+        target = _build_target("organizations", organization_id, "retire")
+        return cast(Retirement, self._send_request(Request("POST", target, "id", {"reason": reason, "force": force})))
+
     def open_round(self, name: str, terms: RoundTerms) -> Round:
         response = self._send_request(Request("PUT", _build_target("rounds", name), "id", terms, _CREATION_REFUSALS))
         with _report_failure_as_unknown():
@@ -195,7 +210,7 @@ class Client:
         A `PENDING` result means that the timeout elapsed first: the capacity is held, so repeat the call.
         """
         home_id, separator, _ = round_id.partition(":")
-        if separator and not self._federation.has_organization(home_id):
+        if separator and not self._fetch_keys(home_id):
             message = (
                 f"the federation file does not list the home of round_id={round_id}, so no receipt could be verified"
             )
@@ -265,6 +280,7 @@ class Client:
 
     def _verify_pledge(self, round_id: str, name: str, pledge: Pledge) -> Pledge:
         require_equal(pledge, {"round_id": round_id, "id": f"{self._organization_id}:{name}"})
+        self._fetch_keys(round_id.partition(":")[0])
         if pledge["status"] in ("ACCEPTED", "WITHDRAWN"):
             verify_pledge(self._federation, pledge)
         elif "receipt" in pledge:
@@ -273,10 +289,27 @@ class Client:
 
     def _verify_round(self, round_id: str, response: Round) -> Round:
         require_equal(response, {"id": round_id})
+        if response["status"] == "ABANDONED":
+            verify_abandonment(self._federation, self._organization_id, response)
+            return response
         # An agent gets no receipt that would show it other agents' terms.
         if response["status"] in _DECIDED_STATUSES and ("receipt" in response or not response.get("receipt_withheld")):
+            self._fetch_keys(round_id.partition(":")[0])
             verify_outcome(self._federation, response)
         return response
+
+    def _fetch_keys(self, member_id: str) -> bool:
+        """Returns whether the member's keys are known, after learning them from its certified admission if need be."""
+        if not self._federation.has_organization(member_id):
+            request = Request("GET", _build_target("organizations", member_id, "admission"), "message")
+            try:
+                receipt = self._send_request(request)
+            except ApiError as error:
+                if error.retryable:
+                    raise
+                return False
+            self._federation.add_organization(verify_admission(self._federation, self._organization_id, receipt))
+        return self._federation.has_organization(member_id)
 
     def _send_request(self, request: Request, wait: float = 0) -> Any:
         if wait < 0:

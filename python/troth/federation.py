@@ -65,6 +65,10 @@ class Federation:
     def has_organization(self, organization_id: str) -> bool:
         return organization_id in self._organizations
 
+    def add_organization(self, organization: JsonObject) -> None:
+        """Trusts a member that the file lacks. The keys of a known member never change."""
+        self._organizations.setdefault(get_string(organization, "id"), organization)
+
     def get_urls(self, organization_id: str) -> list[str]:
         """Returns the URLs of the organization's initial replicas."""
         return self._get_initial_key_set(organization_id).urls

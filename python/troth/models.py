@@ -10,7 +10,15 @@ Escrow = Literal["FIRM", "SHARED"]
 EffectResponse = Literal["ACKNOWLEDGED", "DECLINED"]
 Role = Literal["ADMIN", "OPERATOR", "AGENT", "AUDITOR"]
 Receipt = dict[str, Any]
-DeclineCause = Literal["STAND_DOWN", "UNACKNOWLEDGED"]
+DeclineCause = Literal["STAND_DOWN", "UNACKNOWLEDGED", "RETIRED"]
+
+
+class Retirement(TypedDict):
+    id: str
+    state: Literal["LEAVING", "RETIRING", "RETIRED"]
+    reason: NotRequired[str]
+    stream_withheld: NotRequired[bool]
+    waiting_for: NotRequired[str]
 
 
 class Token(TypedDict):
@@ -147,6 +155,7 @@ class Pledge(PledgeTerms, total=False):
         "SURPLUS",
         "DECLINED",
         "STANDBY",
+        "ABANDONED",
     ]
     committed_kw: int
     deferred: bool
@@ -196,7 +205,7 @@ class StandDown(TypedDict):
 
 class Round(RoundTerms, total=False):
     id: Required[str]
-    status: Required[Literal["OPEN", "CLOSING", "FINALIZED", "ABORTED"]]
+    status: Required[Literal["OPEN", "CLOSING", "FINALIZED", "ABORTED", "ABANDONED"]]
     committed_kw: Required[int]
     pledged_kw: Required[int]
     pledge_count: Required[int]
@@ -214,6 +223,8 @@ class Round(RoundTerms, total=False):
     assured_kw: int
     unconfirmed_organizations: list[str]
     home_unreachable: bool
+    abandoned_by: list[str]
+    retired_participants: list[str]
     stand_down: StandDown
     stand_down_unconfirmed: list[str]
     available_standby_kw: int
@@ -233,7 +244,7 @@ class RoundUpdate(RoundTerms, total=False):
     """An opening if `status` is OPEN, and otherwise an outcome."""
 
     id: Required[str]
-    status: Required[Literal["OPEN", "FINALIZED", "ABORTED"]]
+    status: Required[Literal["OPEN", "FINALIZED", "ABORTED", "ABANDONED"]]
     committed_kw: int
     abort_reason: Literal["TARGET_NOT_MET", "CANCELLED", "EXPIRED"]
     shortfall_kw: int
@@ -302,7 +313,13 @@ class EffectWarning(TypedDict):
     kw: int
     window: Window
     reason: Literal[
-        "HOME_UNREACHABLE", "UNACKNOWLEDGED", "CONDITION_AT_RISK", "TARGET_AT_RISK", "STAND_DOWN", "CLEARED"
+        "PARTLY_ABANDONED",
+        "HOME_UNREACHABLE",
+        "UNACKNOWLEDGED",
+        "CONDITION_AT_RISK",
+        "TARGET_AT_RISK",
+        "STAND_DOWN",
+        "CLEARED",
     ]
     stand_down_at: NotRequired[str]
     assured_kw: NotRequired[int]

@@ -1,5 +1,6 @@
 """Offline checks that a receipt proves the pledge or the outcome that carries it (docs/formats.md, "Receipts")."""
 
+import base64
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -11,7 +12,7 @@ from .errors import VerificationError
 from .federation import Federation
 from .models import Condition, Pledge, PledgeTerms, Round
 
-_PLEDGE_ANSWER, _OUTCOME = 3, 7
+_PLEDGE_ANSWER, _OUTCOME, _ABANDONED, _ADMITTED = 3, 7, 80, 83
 _ESCROW_NAMES = {1: "FIRM", 2: "SHARED"}
 _STATUS_NAMES = {3: "FINALIZED", 4: "ABORTED"}
 _ABORT_REASON_NAMES = {1: "TARGET_NOT_MET", 2: "CANCELLED", 3: "EXPIRED"}
@@ -68,6 +69,41 @@ def verify_outcome(federation: Federation, decided_round: Round) -> None:
             "decided_at": datetime.fromisoformat(decided_at) if decided_at else None,
         },
     )
+
+
+def verify_abandonment(federation: Federation, organization_id: str, abandoned_round: Round) -> None:
+    """Checks that `organization_id` retired the round's home before it had the outcome. Raises `VerificationError`."""
+    proven = verify_receipt(federation, get_object(abandoned_round, "receipt"))
+    abandoned = proven.message.get_message(_ABANDONED)
+    require(proven.message.has_field(_ABANDONED) and not abandoned.get_uint(3), "the receipt proves no abandonment")
+    decided_at = abandoned_round.get("decided_at")
+    require_equal(
+        {
+            "sender": proven.sender,
+            "id": f"{abandoned.get_string(1)}:{proven.message.get_string(1)}",
+            "committed_kw": 0,
+            "decided_at": _convert_millis(abandoned.get_uint(2)),
+        },
+        {
+            "sender": organization_id,
+            "id": abandoned_round["id"],
+            "committed_kw": abandoned_round["committed_kw"],
+            "decided_at": datetime.fromisoformat(decided_at) if decided_at else None,
+        },
+    )
+
+
+def verify_admission(federation: Federation, organization_id: str, receipt: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns the member that `organization_id` admitted, as in a federation file. Raises `VerificationError`."""
+    proven = verify_receipt(federation, receipt)
+    require_equal({"sender": proven.sender}, {"sender": organization_id})
+    require(proven.message.has_field(_ADMITTED), "the receipt is not about an admission")
+    admitted = proven.message.get_message(_ADMITTED)
+    members = [
+        {"id": member.get_string(1), "public_key": base64.b64encode(member.get_bytes(2)).decode()}
+        for member in admitted.get_message(3).get_messages(2)
+    ]
+    return {"id": admitted.get_string(1), "key_set": {"members": members}}
 
 
 def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:

@@ -215,7 +215,8 @@ class ParticipantBundleTest {
                 .anyMatch(text -> text.contains(expected));
     }
 
-    private static void certifyMessage(MessageProof message, BatchProof.Builder batch) throws VerificationException {
+    /** Signs with the first keys of the batch's sender, which are equal in all histories. */
+    static void certifyMessage(MessageProof message, BatchProof.Builder batch) throws VerificationException {
         batch.getBatchesBuilder(0)
                 .setMessagesRoot(MerkleTree.computeRoot(
                         LeafHasher.hashDisclosedLeaf(message.getSalt(), message.getMessage()), message.getProof()));
@@ -229,7 +230,13 @@ class ParticipantBundleTest {
                 .setAcknowledgedCount(digest.getAcknowledgedCount())
                 .addAllMessageSizes(Collections.nCopies(digest.getMessageCount(), 0));
         StreamHeads heads = new StreamHeads(List.of(outgoing.build()));
-        ScriptedOrganization sender = batch.getReceiver().equals("a") ? VERSION_2.b : VERSION_2.a;
+        ScriptedOrganization sender = VERSION_2.getOrganizations().stream()
+                .filter(organization -> organization
+                        .getId()
+                        .equals(Certificates.getTrustedHeader(batch.getCertificate())
+                                .getOrganizationId()))
+                .findFirst()
+                .orElseThrow();
         BlockHeader header = Certificates.parseHeader(batch.getCertificate()).toBuilder()
                 .setStreamsRoot(heads.getRoot())
                 .build();

@@ -61,6 +61,12 @@ final class AgreementChecker {
                 || (round.outcome != null && round.outcome.getDecidedAtMillis() <= settledByMillis);
     }
 
+    private List<String> listConnectedMembers(RoundModel round) {
+        return round.audience.stream()
+                .filter(id -> !federation.areDisconnected(round.homeId, id))
+                .toList();
+    }
+
     private void checkRound(RoundModel round) {
         for (HomePledge pledge : round.pledges) {
             checkHomePledge(round, pledge);
@@ -77,7 +83,7 @@ final class AgreementChecker {
             violations.add(LIVENESS, "round %s is not %s", round.id, round.outcome == null ? "decided" : "settled");
             return;
         }
-        for (String organizationId : round.audience) {
+        for (String organizationId : listConnectedMembers(round)) {
             Participation participation = federation.findParticipation(organizationId, round.id);
             if (!faultyIds.contains(organizationId) && (participation == null || participation.outcome == null)) {
                 violations.add(LIVENESS, "%s has not applied the outcome of %s", organizationId, round.id);
@@ -160,7 +166,7 @@ final class AgreementChecker {
         if (order == null || order.getOrderedAtMillis() > settledByMillis) {
             return;
         }
-        for (String organizationId : round.audience) {
+        for (String organizationId : listConnectedMembers(round)) {
             Participation participation = federation.findParticipation(organizationId, round.id);
             if (participation != null && !order.equals(participation.standDown)) {
                 violations.add(Check.STAND_DOWN, "%s has not logged the stand-down of %s", organizationId, round.id);
@@ -175,7 +181,7 @@ final class AgreementChecker {
                 || settlement.noticeMillis > settledByMillis) {
             return;
         }
-        for (String organizationId : round.audience) {
+        for (String organizationId : listConnectedMembers(round)) {
             Participation participation = federation.findParticipation(organizationId, round.id);
             if (participation != null && !participation.remainingAmountsKw.equals(settlement.remainingAmountsKw)) {
                 violations.add(NOTICES, "%s has not received every notice of %s", organizationId, round.id);
@@ -190,7 +196,7 @@ final class AgreementChecker {
         }
         warnings.checkIsCurrent(settledByMillis);
         Set<String> receiverIds = warnings.findReceiverIds();
-        for (String organizationId : round.audience) {
+        for (String organizationId : listConnectedMembers(round)) {
             Participation participation = federation.findParticipation(organizationId, round.id);
             if (participation == null) {
                 continue;
@@ -209,7 +215,8 @@ final class AgreementChecker {
     private void checkHomePledge(RoundModel round, HomePledge pledge) {
         LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
         if (local == null
-                || local.status == PledgeStatus.PLEDGE_STATUS_REFUSED
+                || (local.status == PledgeStatus.PLEDGE_STATUS_REFUSED
+                        && local.disposition != Disposition.DISPOSITION_ABANDONED)
                 || local.fingerprint != pledge.fingerprint
                 || !local.roundId.equals(round.id)) {
             violations.add(Check.NO_DOUBLE_COUNT, "round %s counts %s, which has no escrow", round.id, pledge.getId());
@@ -221,6 +228,10 @@ final class AgreementChecker {
         if (round.appliedBy.contains(pledge.organizationId)
                 && local.getFinalDisposition() == Disposition.DISPOSITION_UNSPECIFIED) {
             violations.add(NO_LEAKED_HOLD, "%s is unresolved, but its organization sent Applied", pledge.getId());
+        }
+        if (federation.areDisconnected(round.homeId, pledge.organizationId)) {
+            // The remaining checks need messages to arrive. AbandonmentChecker has those for this case.
+            return;
         }
         if (pledge.deferred && isDue(round) && !local.effectIssued && !local.isCancelled() && !pledge.lost) {
             violations.add(DEFERRED_EFFECTS, "the deferred effect of %s was never issued", pledge.getId());
@@ -266,7 +277,9 @@ final class AgreementChecker {
         } else if (!participation.version.equals(round.version)) {
             violations.add(
                     RULES_VERSION, "%s executes %s with another version than its home", organizationId, round.id);
-        } else if (participation.outcome != null && !participation.outcome.equals(round.outcome)) {
+        } else if (participation.outcome != null
+                && !participation.isAbandoned()
+                && !participation.outcome.equals(round.outcome)) {
             violations.add(
                     ONE_OUTCOME,
                     "%s applied %s for %s, but its home logged %s",
@@ -306,8 +319,9 @@ final class AgreementChecker {
         RoundModel round = Objects.requireNonNull(federation.findRound(local.roundId));
         boolean awaitsCall = pledge.retained
                 && local.disposition == Disposition.DISPOSITION_STANDBY
-                && round.contingencies.changeMillis > settledByMillis;
-        if (local.isResolved() && !awaitsCall) {
+                && (round.contingencies.changeMillis > settledByMillis
+                        || federation.areDisconnected(round.homeId, organizationId));
+        if (local.isResolved() && local.disposition != Disposition.DISPOSITION_ABANDONED && !awaitsCall) {
             checkResolution(local, pledge);
         }
         Participation participation = federation.findParticipation(organizationId, local.roundId);

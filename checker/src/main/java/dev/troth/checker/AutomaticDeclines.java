@@ -24,6 +24,9 @@ final class AutomaticDeclines {
             case DECLINE_CAUSE_UNACKNOWLEDGED ->
                 block.getTimeMillis() >= getTimeoutMillis(round, pledge)
                         || block.delivers(StreamMessage.KindCase.ACKNOWLEDGEMENT_TIMEOUT, pledge);
+            case DECLINE_CAUSE_RETIRED ->
+                (block.retirements.hasRetiredHome(round.roundId) && !pledge.effectIssued)
+                        || block.delivers(StreamMessage.KindCase.RETIREMENT_DECLINES, pledge);
             case UNRECOGNIZED -> false;
         };
         if (!isDue) {

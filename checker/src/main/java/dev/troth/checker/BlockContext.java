@@ -33,6 +33,7 @@ final class BlockContext {
 
     final long leaderTerm;
     final boolean behindStall;
+    final RetirementModel retirements;
 
     private final BlockHeader header;
     private final List<Batch> receivedBatches = new ArrayList<>();
@@ -44,9 +45,10 @@ final class BlockContext {
     private @Nullable Set<String> decidedRoundIds;
 
     /** Advances {@code receivedCounts}, the cursor of each sender's stream, past the messages that the block delivers. */
-    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts)
+    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts, RetirementModel retirements)
             throws InvalidProtocolBufferException {
         this.header = header;
+        this.retirements = retirements;
         Block inputs = Block.parseFrom(block.getBlock());
         leaderTerm = inputs.getLeaderTerm();
         behindStall = inputs.getBehindStall();
@@ -56,6 +58,7 @@ final class BlockContext {
                 addSlice(slices.get(index), receivedCounts);
             }
         }
+        receivedBatches.removeIf(batch -> retirements.retiredMillis.containsKey(batch.peerId()));
         for (OutgoingBatch outgoing : block.getOutgoingList()) {
             sentBatches.add(new Batch(
                     outgoing.getReceiver(), outgoing.getFirstSequence(), Batches.getMessages(outgoing.getBatch())));
@@ -171,6 +174,7 @@ final class BlockContext {
             case STANDBY_CALL -> message.getStandbyCall().getNumbersList();
             case STANDBY_RELEASE -> message.getStandbyRelease().getNumbersList();
             case ACKNOWLEDGEMENT_TIMEOUT -> message.getAcknowledgementTimeout().getNumbersList();
+            case RETIREMENT_DECLINES -> message.getRetirementDeclines().getNumbersList();
             case ACTIVATE -> message.getActivate().getNumbersList();
             default -> List.of();
         };

@@ -60,6 +60,8 @@ public enum Check {
     STAND_DOWN,
     /** No decision, call or acceptance breaks {@code max_kw}, {@code max_price_per_mwh} or {@code zones}. */
     HARD_LIMITS,
+    /** A round is abandoned only if its home is retired, what the home could commit stays consumed, and the audience is warned. */
+    RETIREMENT,
     /** The hashes of a round's terms, events and outcome are the true ones. */
     CERTIFIED_TERMS,
     /** A round has one rules version, which each block that executes it includes. */

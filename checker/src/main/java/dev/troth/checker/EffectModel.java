@@ -52,6 +52,9 @@ final class EffectModel {
         Participation round = participations.get(pledge.roundId);
         if (round != null && pledge.isCommitted()) {
             round.committed.add(pledge);
+            if (pledge.deferred && !round.abandonedBy.isEmpty()) {
+                round.updateWarningReasons(height);
+            }
             if (pledge.isCancelled()) {
                 requireNotice(pledge, NOTICE_REASON_DECLINED, height);
             }
@@ -93,7 +96,7 @@ final class EffectModel {
         if (round != null && block.getTimeMillis() >= round.standDownMillis) {
             violations.add(Check.STAND_DOWN, "the effect of %s was issued after its round had stood down", pledgeId);
         }
-        if (round != null && pledge.retained) {
+        if (round != null && (pledge.retained || !round.abandonedBy.isEmpty())) {
             round.updateWarningReasons(block.getHeight());
         }
         if (round != null && round.missesTarget()) {

@@ -17,6 +17,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Disposition;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
@@ -177,6 +178,10 @@ final class EscrowModel {
                 }
                 pledge.effectClaimed = true;
             }
+            case ABANDONED -> {
+                block.retirements.checkAbandonment(pledge.roundId);
+                applyAbandoned(name, pledge, event.getAbandoned().getConsumedKw());
+            }
             case CONDITION_LOST -> effects.applyConditionLost(pledge, block);
             case EFFECT_RESPONDED -> {
                 Participation round = participations.get(pledge.roundId);
@@ -264,6 +269,31 @@ final class EscrowModel {
         if (pledge.predecessor != null) {
             // A declined predecessor keeps its claim.
             pledge.setClaimedKw(pledge.shared ? 0 : Math.max(0, pledge.kw - pledge.predecessor.claimedKw));
+        }
+    }
+
+    private void applyAbandoned(String name, LocalPledge pledge, long consumedKw) {
+        Participation round = participations.get(pledge.roundId);
+        boolean isPending = pledge.status == PLEDGE_STATUS_PENDING;
+        boolean isUndecided = round != null && round.isAbandoned();
+        long expectedKw = isUndecided && (isPending || !pledge.isCancelled()) ? pledge.claimedKw : 0;
+        if (consumedKw != expectedKw) {
+            violations.add(
+                    Check.RETIREMENT, "abandoning %s consumed %d kW, expected %d", getId(name), consumedKw, expectedKw);
+        }
+        if (isPending) {
+            pledge.status = PLEDGE_STATUS_REFUSED;
+            pledge.refusalCode = ErrorCode.ERROR_CODE_INVALID_STATE;
+            pledge.resource.pendingReplacements.remove(pledge);
+            pledge.setClaimedKw(consumedKw);
+        }
+        if (!pledge.isResolved()) {
+            pledge.disposition = Disposition.DISPOSITION_ABANDONED;
+            pledge.setLocked(false);
+            pledge.resource.lockRequests.remove(pledge);
+            if (!pledge.isCancelled()) {
+                pledge.resource.declined.add(pledge);
+            }
         }
     }
 

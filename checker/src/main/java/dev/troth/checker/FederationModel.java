@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The final state of every organization's model. It is only read, from several threads. */
 record FederationModel(Map<String, OrganizationModel> organizations) {
+    /** Returns whether either organization has ended its stream to the other. */
+    boolean areDisconnected(String firstId, String secondId) {
+        OrganizationModel first = organizations.get(firstId);
+        OrganizationModel second = organizations.get(secondId);
+        return (first != null && first.retirements.isDisconnected(secondId))
+                || (second != null && second.retirements.isDisconnected(firstId));
+    }
+
     List<RoundModel> getRounds() {
         return organizations.values().stream()
                 .flatMap(organization -> organization.homeRounds.values().stream())

@@ -15,6 +15,7 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Warning;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
@@ -135,9 +136,7 @@ final class FeedChecker {
                 || warning.getTargetKw() != round.terms.getTargetKw()
                 || !local.isCommittedAs(
                         warning.getRoundId(), warning.getResource(), warning.getKw(), warning.getWindow())
-                || (warning.hasAssuredKw()
-                        ? round.feedTotals.stream().noneMatch(totals -> hasTotals(warning, totals))
-                        : warning.getUnconfirmedOrganizationsCount() > 0)) {
+                || !hasLoggedTotals(warning, round)) {
             violations.add(WARNINGS, "the feed's warning %s differs from the log", Json.print(warning));
             return;
         }
@@ -145,6 +144,16 @@ final class FeedChecker {
         if (earlier.isEmpty() || !earlier.getLast().equals(entry)) {
             earlier.add(entry);
         }
+    }
+
+    private static boolean hasLoggedTotals(EffectWarning warning, Participation round) {
+        if (warning.getReason() == WarningReason.WARNING_REASON_PARTLY_ABANDONED) {
+            return warning.getUnconfirmedOrganizationsCount() > 0
+                    && round.abandonedBy.containsAll(warning.getUnconfirmedOrganizationsList());
+        }
+        return warning.hasAssuredKw()
+                ? round.feedTotals.stream().anyMatch(totals -> hasTotals(warning, totals))
+                : warning.getUnconfirmedOrganizationsCount() == 0;
     }
 
     private static boolean hasTotals(EffectWarning entry, Warning totals) {

@@ -53,6 +53,10 @@ final class GrantMessageChecker {
             message.body().getGrantRequests().getRequestsList().forEach(request -> checkRequest(message, request));
             message.body().getGrantReports().getReportsList().forEach(report -> checkReport(message, report));
         }
+        unsentRequests
+                .keySet()
+                .removeIf(claim -> block.retirements.isDisconnected(Identifiers.getOrganizationId(claim.resourceId())));
+        loggedReports.keySet().removeIf(claim -> block.retirements.hasRetiredHome(claim.roundId()));
         undelivered.forEach(delivery -> report("logged reports that " + delivery.sender() + " did not send"));
         unsentRequests.forEach(
                 (claim, requests) -> requests.forEach(_ -> report("did not send a request for " + claim)));

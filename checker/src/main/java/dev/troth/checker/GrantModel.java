@@ -81,11 +81,23 @@ final class GrantModel {
     }
 
     void applyEnded(LocalClaim claim, GrantEnded event, BlockContext block) throws InvalidProtocolBufferException {
-        if (!block.deliversOutcome(claim.roundId)) {
+        boolean isAbandoned = !block.deliversOutcome(claim.roundId);
+        if (isAbandoned && !block.retirements.hasRetiredHome(claim.roundId)) {
             violations.add(CORRECT_ANSWERS, "%s ended without its home's outcome", claim);
         }
         claim.committableKw = claim.grantedKw;
-        endedGrants.put(claim, new EndedGrant(claim.getClaimedKw(), claim.declinedKw, event.getConsumedKw()));
+        if (!isAbandoned) {
+            endedGrants.put(claim, new EndedGrant(claim.getClaimedKw(), claim.declinedKw, event.getConsumedKw()));
+        } else if (event.getConsumedKw() == claim.getClaimedKw()) {
+            claim.resource.declinedClaims.add(claim);
+        } else {
+            violations.add(
+                    Check.RETIREMENT,
+                    "abandoning %s consumed %d of %d kW",
+                    claim,
+                    event.getConsumedKw(),
+                    claim.getClaimedKw());
+        }
         claim.setAmounts(0, 0);
         addConsumedKw(claim, event.getConsumedKw());
         claim.request = GrantRequest.getDefaultInstance();

@@ -108,6 +108,8 @@ public final class HistoryChecker {
 
         FederationModel model = new FederationModel(organizations);
         new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
+        model.getRounds().parallelStream()
+                .forEach(new AbandonmentChecker(model, settledByMillis, violations)::checkRound);
         ReceiptChecker receipts = new ReceiptChecker(federation, violations);
         FeedChecker feeds = new FeedChecker(model, violations);
         history.visitInParallel(new ObservationChecker(model, receipts, feeds, violations)::check);

@@ -48,6 +48,9 @@ final class HomePledge {
     boolean cancelled;
     /** As {@link #cancelled}, in a round of any version. */
     boolean declineReported;
+
+    /** Any report has reached the home, in a round of any version. */
+    boolean responded;
     /** The decline came in time to exclude the pledge from the outcome. */
     boolean leftOut;
     /** A notice has named the pledge. */

@@ -8,6 +8,9 @@ import static dev.troth.checker.Check.NOTICES;
 import static dev.troth.checker.Check.SETTLEMENT;
 import static dev.troth.checker.Check.WARNINGS;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
+import static dev.troth.proto.StreamMessage.KindCase.APPLIED;
+import static dev.troth.proto.StreamMessage.KindCase.CONFIRMED;
+import static dev.troth.proto.StreamMessage.KindCase.VOTES;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -66,7 +69,7 @@ final class MessageChecker {
         unansweredExpiries.forEach(roundId -> violations.add(
                 EXPIRY, "%s reported an expiry in %s only after Applied or Activated", organization.id, roundId));
         prepareMillisByRound.forEach((roundId, unanswered) -> {
-            if (!unanswered.isEmpty()) {
+            if (!unanswered.isEmpty() && !block.retirements.isDisconnected(Identifiers.getOrganizationId(roundId))) {
                 violations.add(
                         FRESH_CONFIRMATION,
                         "block %d of %s did not echo a Prepare of %s",
@@ -75,7 +78,9 @@ final class MessageChecker {
                         roundId);
             }
         });
-        expectedCounts.keySet().forEach(missing -> report("did not send", missing));
+        expectedCounts.keySet().stream()
+                .filter(missing -> !block.retirements.isDisconnected(missing.peerId()))
+                .forEach(missing -> report("did not send", missing));
     }
 
     private void expectMessages(Event event) {

@@ -6,6 +6,7 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.proto.NoticeReason;
+import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -80,7 +81,9 @@ final class MissionChecker {
                 continue;
             }
             Set<NoticeReason> notices = feeds.findNotices(pledge.organizationId, local);
-            if (notices == null || notices.contains(NOTICE_REASON_CONDITION_LOST)) {
+            if (notices == null
+                    || federation.areDisconnected(round.homeId, pledge.organizationId)
+                    || notices.contains(NOTICE_REASON_CONDITION_LOST)) {
                 continue;
             }
             boolean holds = holding.get(pledge.number - 1);
@@ -98,6 +101,13 @@ final class MissionChecker {
     /** The notice for a decline after {@code settledByMillis} may still be in flight. */
     private boolean willAct(HomePledge pledge) {
         LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
+        // A decline cannot reach a disconnected home, which keeps counting an issued effect.
+        if (local != null
+                && local.effectIssued
+                && !pledge.cancelled
+                && federation.areDisconnected(Identifiers.getOrganizationId(local.roundId), pledge.organizationId)) {
+            return true;
+        }
         return local != null && (local.isCancelled() ? local.cancelledAtMillis > settledByMillis : local.effectIssued);
     }
 }

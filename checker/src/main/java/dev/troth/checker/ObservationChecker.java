@@ -19,6 +19,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_UNSPECIFIED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import dev.troth.checker.history.Observation;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
@@ -121,7 +122,8 @@ final class ObservationChecker {
         // The home can list a pledge before the pledge's own organization has its answer.
         RoundModel round = federation.findRound(local.roundId);
         HomePledge home = round == null || local.number == 0 ? null : round.findPledge(local.number);
-        boolean answered = local.status != PledgeStatus.PLEDGE_STATUS_PENDING;
+        boolean answered = local.status != PledgeStatus.PLEDGE_STATUS_PENDING
+                && local.disposition != Disposition.DISPOSITION_ABANDONED;
         boolean statusAgrees = switch (pledge.getStatus()) {
             case PLEDGE_STATUS_PENDING -> true;
             case PLEDGE_STATUS_ACCEPTED -> home != null || !answered;
@@ -130,11 +132,16 @@ final class ObservationChecker {
             case PLEDGE_STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
         };
         boolean dispositionAgrees = home == null
+                || (pledge.getDisposition() == Disposition.DISPOSITION_ABANDONED
+                        && local.disposition == pledge.getDisposition())
                 || pledge.getDisposition() == Disposition.DISPOSITION_UNSPECIFIED
                 || (pledge.getDisposition() == Disposition.DISPOSITION_WITHDRAWN && home.withdrawn)
                 || (pledge.getDisposition() == Disposition.DISPOSITION_STANDBY && home.retained)
                 || (pledge.getDisposition() == home.disposition && pledge.getCommittedKw() == home.committedKw);
-        boolean responseAgrees = pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
+        boolean responseAgrees = (pledge.getDeclineCause() == DeclineCause.DECLINE_CAUSE_RETIRED
+                        && round != null
+                        && round.retiredIds.contains(Identifiers.getOrganizationId(pledge.getId())))
+                || pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
                 || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
         if (!statusAgrees || !dispositionAgrees || !responseAgrees) {
             violations.add(
@@ -191,7 +198,8 @@ final class ObservationChecker {
                     round.getId());
         }
         if (round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
-                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED) {
+                || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED
+                || round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED) {
             OutcomeSummary summary = OutcomeSummary.newBuilder()
                     .setStatus(round.getStatus())
                     .setCommittedKw(round.getCommittedKw())
@@ -200,7 +208,9 @@ final class ObservationChecker {
                     .setDecidedAtMillis(round.getDecidedAtMillis())
                     .build();
             checkOutcome(organizationId, round.getId(), summary);
-            if (round.hasReceipt()) {
+            if (round.hasReceipt() && round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED) {
+                receipts.checkAbandonment(round.getReceipt(), organizationId, round.getId());
+            } else if (round.hasReceipt()) {
                 receipts.checkOutcome(round.getReceipt(), round.getId(), summary);
             }
         }
@@ -209,6 +219,9 @@ final class ObservationChecker {
     private void checkOutcome(String organizationId, String roundId, OutcomeSummary reported) {
         RoundModel round = federation.findRound(roundId);
         Participation participation = federation.findParticipation(organizationId, roundId);
+        if (participation != null && participation.isAbandoned() && reported.equals(participation.outcome)) {
+            return;
+        }
         if (round == null || round.outcome == null || participation == null || participation.outcome == null) {
             violations.add(DURABILITY, "the outcome of %s that %s reported is not logged", roundId, organizationId);
         } else if (!reported.equals(round.outcome)) {

@@ -5,6 +5,8 @@ import static dev.troth.checker.Check.EXACTLY_ONCE;
 import static dev.troth.checker.Check.ONE_OUTCOME;
 import static dev.troth.checker.Check.RULES_VERSION;
 import static dev.troth.checker.Check.WARNINGS;
+import static dev.troth.proto.StreamMessage.KindCase.APPLIED;
+import static dev.troth.proto.StreamMessage.KindCase.CONFIRMED;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.event.BlockEvents;
@@ -38,6 +40,7 @@ final class OrganizationModel {
     final EscrowModel escrow;
     final EffectModel effects;
     final HomeModel home;
+    final RetirementModel retirements;
     final NavigableSet<Long> blockTimesMillis = new TreeSet<>();
 
     private final Set<String> faultyIds;
@@ -52,13 +55,14 @@ final class OrganizationModel {
         this.id = id;
         this.faultyIds = faultyIds;
         this.violations = violations;
+        this.retirements = new RetirementModel(id, violations);
         this.home = new HomeModel(id, violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(id, participations, effects, violations);
     }
 
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
-        BlockContext context = new BlockContext(header, block, receivedCountsBySender);
+        BlockContext context = new BlockContext(header, block, receivedCountsBySender, retirements);
         home.beginBlock(context);
         blockTimesMillis.add(context.getTimeMillis());
         List<Event> events = BlockEvents.fromArchive(block).list();
@@ -69,6 +73,10 @@ final class OrganizationModel {
                 case ESCROW -> escrow.apply(event.getActorId(), event.getEscrow(), context);
                 case PARTICIPATION -> applyParticipationEvent(event.getActorId(), event.getParticipation(), context);
                 case ORGANIZATION -> {
+                    if (event.getOrganization().hasRetirementChanged()) {
+                        retirements.applyChange(
+                                event.getOrganization().getRetirementChanged(), context.getTimeMillis());
+                    }
                     if (event.getOrganization().hasInvalidMessage()) {
                         reportInvalidMessage(event.getOrganization().getInvalidMessage());
                     }
@@ -87,6 +95,7 @@ final class OrganizationModel {
             escrow.grants.endBlock();
             home.probes.endBlock(context);
             new GrantMessageChecker(id, context, violations).check(events);
+            retirements.endBlock(context);
         }
     }
 
@@ -176,7 +185,8 @@ final class OrganizationModel {
         if (event.hasAnnounced()) {
             RulesVersion version = RulesVersion.decode(event.getRulesVersion());
             checkVersion(roundId, version, block);
-            if (participations.putIfAbsent(roundId, new Participation(roundId, event.getAnnounced(), version))
+            if (participations.putIfAbsent(
+                            roundId, new Participation(roundId, event.getAnnounced(), version, block.getTimeMillis()))
                     != null) {
                 violations.add(EXACTLY_ONCE, "%s applied the announcement of %s twice", id, roundId);
             }
@@ -187,6 +197,12 @@ final class OrganizationModel {
                 violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
             }
             participation.outcome = event.getOutcomeApplied();
+            if (participation.isAbandoned()) {
+                retirements.checkAbandonment(roundId);
+            }
+        } else if (event.hasAbandonedBy()) {
+            participation.abandonedBy.add(event.getAbandonedBy());
+            participation.updateWarningReasons(block.getHeight());
         } else if (event.hasStandDownReceived()) {
             StandDown order = event.getStandDownReceived();
             participation.standDown = order;

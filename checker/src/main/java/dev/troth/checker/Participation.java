@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.checker.WarningModel.Status;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.Warning;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one organization's log shows of a round in whose audience it is. */
@@ -31,6 +34,8 @@ final class Participation {
 
     final List<Warning> warnings = new ArrayList<>(0);
     boolean homeUnreachable;
+    final SortedSet<String> abandonedBy = new TreeSet<>();
+    final long announcedMillis;
 
     /** The {@code assured_kw} and the unconfirmed organizations that each change of the feed's warnings must have. */
     final List<Warning> feedTotals = new ArrayList<>(0);
@@ -51,7 +56,8 @@ final class Participation {
     @Nullable
     OutcomeSummary outcome;
 
-    Participation(String roundId, RoundTerms terms, RulesVersion version) {
+    Participation(String roundId, RoundTerms terms, RulesVersion version, long announcedMillis) {
+        this.announcedMillis = announcedMillis;
         this.roundId = roundId;
         this.terms = terms;
         this.version = version;
@@ -86,11 +92,13 @@ final class Participation {
                 case AT_RISK -> WarningReason.WARNING_REASON_CONDITION_AT_RISK;
                 case CANCELLED, ASSURED -> sharedReason;
             };
+            if (!abandonedBy.isEmpty()) {
+                reason = WarningReason.WARNING_REASON_PARTLY_ABANDONED;
+            } else if (homeUnreachable) {
+                reason = WarningReason.WARNING_REASON_HOME_UNREACHABLE;
+            }
             pledge.setWarning(
-                    new LocalPledge.FeedWarning(
-                            homeUnreachable ? WarningReason.WARNING_REASON_HOME_UNREACHABLE : reason,
-                            standDown == null ? 0 : standDown.getAtMillis()),
-                    height);
+                    new LocalPledge.FeedWarning(reason, standDown == null ? 0 : standDown.getAtMillis()), height);
         }
         if (!warnings.isEmpty()) {
             long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();
@@ -103,6 +111,10 @@ final class Participation {
                     .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
                     .build());
         }
+    }
+
+    boolean isAbandoned() {
+        return outcome != null && outcome.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED;
     }
 
     boolean missesTarget() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Derives each peer's freshness from the probes that one organization sent and the answers that it received. */
 final class ProbeModel {
@@ -42,6 +43,7 @@ final class ProbeModel {
     private final Set<PeerFreshness> superseded = new HashSet<>();
 
     private long timeMillis;
+    private Predicate<String> isDisconnected = _ -> false;
 
     ProbeModel(String organizationId, Violations violations) {
         this.organizationId = organizationId;
@@ -65,6 +67,7 @@ final class ProbeModel {
     void beginBlock(BlockContext block) throws InvalidProtocolBufferException {
         timeMillis = block.getTimeMillis();
         superseded.clear();
+        isDisconnected = block.retirements::isDisconnected;
         for (Message message : block.listReceived()) {
             if (message.body().hasProbeAnswer()) {
                 applyAnswer(message, block.getHeight());
@@ -95,6 +98,11 @@ final class ProbeModel {
 
     /** Returns whether {@code evidence} was true at some point of the current block. */
     boolean isAccurate(PeerFreshness evidence) {
+        if (isDisconnected.test(evidence.getOrganizationId())) {
+            // Later probes are not in the stream, so only the last answer is known.
+            return evidence.getRequestTimeMillis()
+                    <= getEvidence(evidence.getOrganizationId()).getRequestTimeMillis();
+        }
         return evidence.equals(getEvidence(evidence.getOrganizationId())) || superseded.contains(evidence);
     }
 
@@ -109,6 +117,9 @@ final class ProbeModel {
 
     /** Returns whether an owner may warn that the home {@code peerId} is unreachable. */
     boolean isUnreachable(String peerId) {
+        if (isDisconnected.test(peerId)) {
+            return true;
+        }
         Peer peer = peers.get(peerId);
         return peer != null
                 && !peer.unansweredMillis.isEmpty()

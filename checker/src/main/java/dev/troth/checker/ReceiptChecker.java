@@ -51,6 +51,15 @@ final class ReceiptChecker {
                 verified -> verified.message().getOutcome().getSummary().equals(summary));
     }
 
+    void checkAbandonment(Receipt receipt, String organizationId, String roundId) {
+        check(
+                receipt,
+                Identifiers.join(organizationId, Identifiers.getName(roundId)),
+                "the abandonment of " + roundId,
+                verified ->
+                        verified.message().getAbandoned().getHomeId().equals(Identifiers.getOrganizationId(roundId)));
+    }
+
     private void check(Receipt receipt, String roundId, String subject, Predicate<VerifiedMessage> provesAnswer) {
         checkedCount.increment();
         try {

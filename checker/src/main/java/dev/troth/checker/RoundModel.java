@@ -13,11 +13,14 @@ import dev.troth.proto.Activate;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Dispositions;
+import dev.troth.proto.EffectReport;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OfferAnswered;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.OwnerConditionInputs;
+import dev.troth.proto.ParticipantRetired;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundOpened;
@@ -51,6 +54,9 @@ final class RoundModel {
     final List<HomePledge> pledges = new ArrayList<>();
     /** The organizations that have answered Applied. */
     final Set<String> appliedBy = new HashSet<>();
+
+    /** The owners that the home has retired. */
+    final Set<String> retiredIds = new HashSet<>(0);
     /** The organizations whose Outcome has condition inputs. */
     Set<String> conditionInputReceivers = Set.of();
 
@@ -119,6 +125,47 @@ final class RoundModel {
 
     /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */
     void apply(RoundEvent event, String sender, long timeMillis) {
+        if (event.hasParticipantRetired()) {
+            applyRetirement(event.getParticipantRetired(), timeMillis);
+        }
+        applyEvent(event, sender, timeMillis);
+        if (hashes != null) {
+            hashes.apply(event, timeMillis);
+        }
+    }
+
+    /** Each pledge without an acknowledgement counts as declined, unless its effect was issued and the window has ended. */
+    private void applyRetirement(ParticipantRetired retirement, long timeMillis) {
+        String ownerId = retirement.getOrganizationId();
+        retiredIds.add(ownerId);
+        Set<Integer> declinedNumbers = Set.copyOf(retirement.getDeclinedNumbersList());
+        for (HomePledge pledge : pledges) {
+            boolean isDeclinable = pledge.organizationId.equals(ownerId) && !pledge.responded;
+            boolean isUnapplied =
+                    outcome == null ? !pledge.withdrawn : pledge.isCommitted() && !appliedBy.contains(ownerId);
+            if (declinedNumbers.contains(pledge.number)
+                    ? !isDeclinable
+                    : isDeclinable && isUnapplied && !pledge.cancelled) {
+                violations.add(Check.RETIREMENT, "retiring %s declined the wrong pledges of %s", ownerId, id);
+            }
+        }
+        for (int number : retirement.getDeclinedNumbersList()) {
+            applyEvent(
+                    RoundEvent.newBuilder()
+                            .setEffectReported(EffectReport.newBuilder()
+                                    .setNumber(number)
+                                    .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED))
+                            .build(),
+                    ownerId,
+                    timeMillis);
+            HomePledge pledge = findPledge(number);
+            if (settlement == null && outcome == null && pledge != null) {
+                new SettlementModel(this, violations).cancelPledge(pledge);
+            }
+        }
+    }
+
+    private void applyEvent(RoundEvent event, String sender, long timeMillis) {
         earlyRequests.apply(event, timeMillis);
         if (!version.allows(event.getKindCase())) {
             violations.add(RULES_VERSION, "version %d round %s logged %s", version.number(), id, event.getKindCase());
@@ -169,6 +216,7 @@ final class RoundModel {
             case EFFECT_REPORTED -> {
                 HomePledge pledge = findPledge(event.getEffectReported().getNumber());
                 if (pledge != null) {
+                    pledge.responded = true;
                     pledge.declineReported |=
                             Terms.isCancelling(event.getEffectReported().getResponse());
                 }
@@ -185,9 +233,8 @@ final class RoundModel {
             warnings.apply(event, timeMillis);
         }
 
-        if (settlement != null && hashes != null) {
+        if (settlement != null) {
             settlement.apply(event, sender, timeMillis);
-            hashes.apply(event, timeMillis);
         }
     }
 

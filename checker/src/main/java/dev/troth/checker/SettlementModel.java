@@ -85,7 +85,7 @@ final class SettlementModel {
         }
     }
 
-    private void cancelPledge(HomePledge pledge) {
+    void cancelPledge(HomePledge pledge) {
         pledge.cancelled = true;
         if (round.outcome != null) {
             noticeDue |= pledge.isCommitted();
@@ -145,6 +145,7 @@ final class SettlementModel {
     private void checkSettled() {
         checkNoticeIsSent("settled");
         round.pledges.stream()
+                .filter(pledge -> !round.retiredIds.contains(pledge.organizationId))
                 .filter(pledge -> !round.appliedBy.contains(pledge.organizationId)
                         || (pledge.activated
                                 ? !pledge.activationApplied

@@ -139,8 +139,8 @@ final class SupportChecker {
     }
 
     private Predicate<HomePledge> matchConfirmed() {
-        return matchHolding(pledge ->
-                isFresh(pledge) && (solver.isReady(pledge) || round.appliedBy.contains(pledge.organizationId)));
+        return matchHolding(pledge -> round.retiredIds.contains(pledge.organizationId)
+                || (isFresh(pledge) && (solver.isReady(pledge) || round.appliedBy.contains(pledge.organizationId))));
     }
 
     private Predicate<HomePledge> matchHolding(Predicate<HomePledge> filter) {

@@ -41,7 +41,8 @@ class BlockContextTest {
                 ArchivedBlock.newBuilder()
                         .setBlock(block.build().toByteString())
                         .build(),
-                new HashMap<>());
+                new HashMap<>(),
+                new RetirementModel("home", new Violations()));
 
         assertThat(context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isTrue();
@@ -53,7 +54,10 @@ class BlockContextTest {
     void rejectsAMalformedMessageOfTheOrganizationToItself() throws Exception {
         var outgoing = OutgoingBatch.newBuilder().setReceiver("own").setBatch(MALFORMED);
         var context = new BlockContext(
-                HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build(), new HashMap<>());
+                HEADER,
+                ArchivedBlock.newBuilder().addOutgoing(outgoing).build(),
+                new HashMap<>(),
+                new RetirementModel("home", new Violations()));
 
         assertThatThrownBy(() -> context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
                 .isInstanceOf(InvalidProtocolBufferException.class);

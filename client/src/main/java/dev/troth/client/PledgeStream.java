@@ -79,10 +79,22 @@ public final class PledgeStream implements AutoCloseable {
      * Beyond about a million unanswered pledges, the response is OVERLOADED and the pledge is not sent.
      */
     public CompletableFuture<PledgeResponse> submit(SubmitPledgeRequest request) {
+        return client.checkVerifiable(request.getRoundId()) == null
+                ? enqueuePledge(request)
+                : client.fetchHomeKeys(request.getRoundId())
+                        .thenCompose(ignored -> submitIfVerifiable(request))
+                        .exceptionally(failure -> PledgeResponse.ofError(CallErrors.extractError(failure)));
+    }
+
+    private CompletableFuture<PledgeResponse> submitIfVerifiable(SubmitPledgeRequest request) {
         ApiError unverifiable = client.checkVerifiable(request.getRoundId());
         if (unverifiable != null) {
             return CompletableFuture.completedFuture(PledgeResponse.ofError(unverifiable));
         }
+        return enqueuePledge(request);
+    }
+
+    private CompletableFuture<PledgeResponse> enqueuePledge(SubmitPledgeRequest request) {
         if (exceedsDepth(request.getTerms().getCondition(), MAX_PARSABLE_CONDITION_DEPTH)) {
             return CompletableFuture.completedFuture(PledgeResponse.ofError(ApiErrors.create(
                     ErrorCode.ERROR_CODE_INVALID_ARGUMENT,

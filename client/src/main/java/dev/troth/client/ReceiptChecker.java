@@ -3,6 +3,7 @@ package dev.troth.client;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.VerifiedBatch;
 import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.Abandoned;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BatchProof;
 import dev.troth.proto.ErrorCode;
@@ -15,6 +16,8 @@ import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.StreamMessage;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
@@ -31,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptChecker {
     private static final int MAX_CACHED_BATCH_COUNT = 256;
 
-    private final Federation federation;
+    /** The federation file, and the members whose admission the client's organization has certified. */
+    private volatile Federation federation;
+
     private final String organizationId;
     private final Set<String> homeIds;
     /** The receipts of one block have equal proofs, also in separate responses, so signatures are verified once. */
@@ -43,7 +48,7 @@ final class ReceiptChecker {
         this.federation = federation;
         this.homeIds = federation.getOrganizationsList().stream()
                 .map(Organization::getId)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(ConcurrentHashMap::newKeySet));
     }
 
     /** Returns the reason not to send a pledge to {@code roundId}, or null. The server explains a malformed id. */
@@ -53,8 +58,20 @@ final class ReceiptChecker {
                 ? null
                 : ApiErrors.create(
                         ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-                        "the federation file does not list the home of round_id=" + roundId
-                                + ", so no receipt could be verified; the request was not sent");
+                        "the federation file does not list the home of round_id=" + roundId + ", and " + organizationId
+                                + " has not certified its admission, so no receipt could be verified; the request was not sent");
+    }
+
+    /** Adds the member {@code id}. One replica cannot make the client trust a key, because a receipt needs a majority. */
+    synchronized void addAdmittedMember(String id, Receipt receipt) {
+        Organization admitted = verifyFromOwnOrganization(id, receipt).getAdmitted();
+        if (!admitted.getId().equals(id)) {
+            throw new InvalidReceiptException(id, "it does not certify that admission");
+        }
+        if (!homeIds.contains(id)) {
+            federation = federation.toBuilder().addOrganizations(admitted).build();
+            homeIds.add(id);
+        }
     }
 
     private boolean hasKeysForRound(String roundId) {
@@ -120,7 +137,12 @@ final class ReceiptChecker {
     }
 
     void checkOutcome(String roundId, Round round) {
-        VerifiedMessage verified = verifyFromHome(roundId, round.hasReceipt() ? round.getReceipt() : null);
+        OutcomeSummary certified = round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
+                ? verifyAbandonment(roundId, round.getReceipt())
+                : verifyFromHome(roundId, round.hasReceipt() ? round.getReceipt() : null)
+                        .message()
+                        .getOutcome()
+                        .getSummary();
         OutcomeSummary reported = OutcomeSummary.newBuilder()
                 .setStatus(round.getStatus())
                 .setCommittedKw(round.getCommittedKw())
@@ -128,10 +150,34 @@ final class ReceiptChecker {
                 .setShortfallKw(round.getShortfallKw())
                 .setDecidedAtMillis(round.getDecidedAtMillis())
                 .build();
-        if (!round.getId().equals(roundId)
-                || !verified.message().getOutcome().getSummary().equals(reported)) {
+        if (!round.getId().equals(roundId) || !certified.equals(reported)) {
             throw new InvalidReceiptException(roundId, "it does not certify the reported outcome");
         }
+    }
+
+    private OutcomeSummary verifyAbandonment(String roundId, Receipt receipt) {
+        StreamMessage message = verifyFromOwnOrganization(roundId, receipt);
+        Abandoned abandoned = message.getAbandoned();
+        if (!message.hasAbandoned()
+                || abandoned.getOutcomeKnown()
+                || !Identifiers.join(abandoned.getHomeId(), message.getRoundName())
+                        .equals(roundId)) {
+            throw new InvalidReceiptException(
+                    roundId, "it does not certify that " + organizationId + " abandoned the round");
+        }
+        return OutcomeSummary.newBuilder()
+                .setStatus(RoundStatus.ROUND_STATUS_ABANDONED)
+                .setDecidedAtMillis(abandoned.getTimeMillis())
+                .build();
+    }
+
+    private StreamMessage verifyFromOwnOrganization(String subject, Receipt receipt) {
+        VerifiedMessage verified = verifyMessage(subject, receipt);
+        if (isForeign(verified.sender())) {
+            throw new InvalidReceiptException(
+                    subject, "it is from " + verified.sender() + ", not from " + organizationId);
+        }
+        return verified.message();
     }
 
     private VerifiedMessage verifyFromHome(String roundId, @Nullable Receipt receipt) {
@@ -141,18 +187,21 @@ final class ReceiptChecker {
         if (receipt == null) {
             throw new InvalidReceiptException(roundId, "it is missing");
         }
-        VerifiedMessage verified;
-        try {
-            verified = verifyBatch(receipt.getBatch()).verifyMessage(receipt.getMessage());
-        } catch (VerificationException e) {
-            throw new InvalidReceiptException(roundId, String.valueOf(e.getMessage()));
-        }
+        VerifiedMessage verified = verifyMessage(roundId, receipt);
         String certifiedRoundId =
                 Identifiers.join(verified.sender(), verified.message().getRoundName());
         if (!certifiedRoundId.equals(roundId)) {
             throw new InvalidReceiptException(roundId, "it is about round " + certifiedRoundId);
         }
         return verified;
+    }
+
+    private VerifiedMessage verifyMessage(String subject, Receipt receipt) {
+        try {
+            return verifyBatch(receipt.getBatch()).verifyMessage(receipt.getMessage());
+        } catch (VerificationException e) {
+            throw new InvalidReceiptException(subject, String.valueOf(e.getMessage()));
+        }
     }
 
     private VerifiedBatch verifyBatch(BatchProof proof) throws VerificationException {

@@ -15,6 +15,7 @@ import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -45,6 +46,8 @@ import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
@@ -60,8 +63,10 @@ import dev.troth.protocol.TokenSecrets;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -82,6 +87,7 @@ public final class TrothClient implements AutoCloseable {
     private final ReplicaPool pool;
     private final String token;
     private final Duration timeout;
+    private final Map<String, CompletableFuture<Boolean>> admissionReads = new ConcurrentHashMap<>();
     /** Null if receipts are not verified. */
     private final @Nullable ReceiptChecker receipts;
 
@@ -197,7 +203,7 @@ public final class TrothClient implements AutoCloseable {
                 .thenCompose(round -> verifyOutcome(request.getRoundId(), round));
     }
 
-    /** Completes when the round has an outcome, however long that takes, with the first page of its pledges. */
+    /** Completes when the round has an outcome or is abandoned, however long that takes, with the first page of its pledges. */
     public CompletableFuture<Round> awaitOutcome(String roundId) {
         return getRound(GetRoundRequest.newBuilder()
                         .setRoundId(roundId)
@@ -226,8 +232,10 @@ public final class TrothClient implements AutoCloseable {
                 Thread::startVirtualThread);
     }
 
+    /** Returns whether the status is final. ABANDONED is, although the outcome is then unknown. */
     public static boolean isDecided(Round round) {
-        return round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
+        return round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
+                || round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED
                 || round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED;
     }
 
@@ -250,6 +258,10 @@ public final class TrothClient implements AutoCloseable {
 
     /** Completes with the home's answer or, if the timeout elapses while the pledge awaits it, with PENDING. */
     public CompletableFuture<Pledge> submitPledge(SubmitPledgeRequest request) {
+        return reportFailureAsUnknown(fetchHomeKeys(request.getRoundId())).thenCompose(ignored -> sendPledge(request));
+    }
+
+    private CompletableFuture<Pledge> sendPledge(SubmitPledgeRequest request) {
         ApiError unverifiable = checkVerifiable(request.getRoundId());
         if (unverifiable != null) {
             return CompletableFuture.failedFuture(new ApiException(unverifiable));
@@ -301,7 +313,9 @@ public final class TrothClient implements AutoCloseable {
      */
     public CompletableFuture<Pledge> respondToEffect(RespondToEffectRequest request) {
         return write(TrothGrpc.getRespondToEffectMethod(), request, FinalRefusals.NONE)
-                .thenCompose(pledge -> reportFailureAsUnknown(verifyEffectResponse(request, pledge)));
+                .thenCompose(pledge -> reportFailureAsUnknown(fetchHomeKeys(pledge.getRoundId())
+                        .exceptionally(ignored -> false)
+                        .thenCompose(ignored -> verifyEffectResponse(request, pledge))));
     }
 
     /** A correction needs the previous {@code delivery_version} as {@code if_version}. */
@@ -366,6 +380,11 @@ public final class TrothClient implements AutoCloseable {
         return write(TrothGrpc.getAddOrganizationMethod(), organization, FinalRefusals.CREATION);
     }
 
+    /** Repeat it until the state is RETIRED. With its own id, the organization leaves. Neither can be undone. */
+    public CompletableFuture<Retirement> retireOrganization(RetireOrganizationRequest request) {
+        return write(TrothGrpc.getRetireOrganizationMethod(), request, FinalRefusals.NONE);
+    }
+
     /**
      * Requires a client with one URL: a declaration about one disk must never fail over to another replica. Except for a
      * bootstrap, {@link ApiErrors#UNLOGGED_DECLARATION} is not retried, because a leader may need the caller's next declaration.
@@ -404,6 +423,26 @@ public final class TrothClient implements AutoCloseable {
     @Nullable
     ApiError checkVerifiable(String roundId) {
         return receipts == null ? null : receipts.checkVerifiable(roundId);
+    }
+
+    /** Learns the keys of the round's home if they are unknown and its admission is certified. Fails only if retryable. */
+    CompletableFuture<Boolean> fetchHomeKeys(String roundId) {
+        if (checkVerifiable(roundId) == null) {
+            return VERIFIED;
+        }
+        String homeId = Identifiers.getOrganizationId(roundId);
+        CompletableFuture<Boolean> fetch = admissionReads.computeIfAbsent(
+                homeId,
+                id -> read(
+                                TrothGrpc.getGetAdmissionMethod(),
+                                GetAdmissionRequest.newBuilder().setId(id).build())
+                        .thenCompose(receipt -> verifyReceipt(checker -> checker.addAdmittedMember(id, receipt)))
+                        .exceptionallyCompose(
+                                failure -> CallErrors.extractError(failure).getRetryable()
+                                                && !(failure.getCause() instanceof UnimplementedMethodException)
+                                        ? CompletableFuture.failedFuture(failure)
+                                        : CompletableFuture.completedFuture(false)));
+        return fetch.whenComplete((ignored, failure) -> admissionReads.remove(homeId, fetch));
     }
 
     CompletableFuture<Boolean> verifyAcceptance(SubmitPledgeRequest request, @Nullable Receipt receipt) {
@@ -481,16 +520,22 @@ public final class TrothClient implements AutoCloseable {
 
     private CompletableFuture<Pledge> verifyReportedTerms(String roundId, String name, Pledge pledge) {
         var request = SubmitPledgeRequest.newBuilder().setRoundId(roundId).setName(name);
-        return verifyPledge(request.setTerms(pledge.getTerms()).build(), pledge);
+        return fetchHomeKeys(roundId)
+                .thenCompose(ignored ->
+                        verifyPledge(request.setTerms(pledge.getTerms()).build(), pledge));
     }
 
     private CompletableFuture<Round> verifyOutcome(String roundId, Round round) {
-        return verifyOutcome(round, checker -> checker.checkOutcome(roundId, round));
+        return fetchHomeKeys(roundId)
+                .thenCompose(ignored -> verifyOutcome(round, checker -> checker.checkOutcome(roundId, round)));
     }
 
     /** An agent gets no receipt that would show it other agents' terms. */
     private CompletableFuture<Round> verifyOutcome(Round round, Consumer<ReceiptChecker> check) {
-        return isDecided(round) && (round.hasReceipt() || !round.getReceiptWithheld())
+        return isDecided(round)
+                        && (round.hasReceipt()
+                                || !round.getReceiptWithheld()
+                                || round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED)
                 ? verifyReceipt(check).thenApply(ignored -> round)
                 : CompletableFuture.completedFuture(round);
     }

@@ -97,10 +97,17 @@ public final class CrossLogAudit {
         }
         HomeRound.Decision decision = round.decisions.getFirst();
         String homeId = Identifiers.getOrganizationId(roundId);
+        AuditedLog home = Objects.requireNonNull(entries.get(homeId));
         Map<String, AuditedLog> receivers = new HashMap<>();
         for (String memberId : round.audience) {
             AuditedLog member = entries.get(memberId);
-            if (member == null || member.getReceivedHeight(homeId) < decision.height()) {
+            if (member != null
+                    && member.log().abandonedRoundIds.contains(roundId)
+                    && member.getExecutedHeight(home) < decision.height()) {
+                listAbandonedEffects(roundId, decision, memberId);
+                continue;
+            }
+            if (member == null || member.getExecutedHeight(home) < decision.height()) {
                 pendingCount++;
                 continue;
             }
@@ -115,8 +122,18 @@ public final class CrossLogAudit {
             AuditedLog owner = receivers.get(Identifiers.getOrganizationId(pledgeId));
             if (owner != null
                     && expected.committedKw() > 0
-                    && owner.getReceivedHeight(homeId) >= round.callHeights.getOrDefault(pledgeId, 0L)) {
+                    && owner.getExecutedHeight(home) >= round.callHeights.getOrDefault(pledgeId, 0L)) {
                 checkEffect(owner, roundId, round, pledgeId, expected);
+            }
+        });
+    }
+
+    private void listAbandonedEffects(String roundId, HomeRound.Decision decision, String ownerId) {
+        decision.pledges().forEach((pledgeId, resolution) -> {
+            if (resolution.committedKw() > 0
+                    && Identifiers.getOrganizationId(pledgeId).equals(ownerId)) {
+                unissuedEffects.add("round " + roundId + " committed " + resolution.committedKw() + " kW of pledge "
+                        + pledgeId + ", whose owner abandoned the round");
             }
         });
     }
@@ -125,7 +142,7 @@ public final class CrossLogAudit {
             AuditedLog owner, String roundId, HomeRound round, String pledgeId, HomeRound.Resolution expected) {
         OrganizationLog.LocalPledge pledge = owner.log().pledges.get(pledgeId);
         boolean due = !expected.deferred()
-                || owner.getReceivedHeight(Identifiers.getOrganizationId(roundId))
+                || owner.getExecutedHeight(Objects.requireNonNull(entries.get(Identifiers.getOrganizationId(roundId))))
                         >= round.activationHeights.getOrDefault(pledgeId, Long.MAX_VALUE);
         if (pledge == null
                 || !pledge.roundId.equals(roundId)

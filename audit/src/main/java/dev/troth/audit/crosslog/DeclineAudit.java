@@ -42,7 +42,7 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
         String ownerId = Identifiers.getOrganizationId(pledgeId);
         AuditedLog owner = logs.get(ownerId);
         LocalPledge pledge = owner == null ? null : owner.log().pledges.get(pledgeId);
-        if (owner == null || pledge == null || home.isAheadOf(owner)) {
+        if (owner == null || pledge == null || home.isAheadOf(owner) || home.isDisconnectedFrom(owner)) {
             return;
         }
         boolean reported = pledge.reportedHeight != 0 && pledge.reportedHeight <= home.getReceivedHeight(ownerId);
@@ -64,7 +64,7 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
 
     private void checkNotices(String roundId, HomeRound round, String memberId) {
         AuditedLog member = logs.get(memberId);
-        if (member == null || member.isAheadOf(home)) {
+        if (member == null || member.isAheadOf(home) || member.isDisconnectedFrom(home)) {
             return;
         }
         long receivedHeight = member.getReceivedHeight(home.log().organizationId);

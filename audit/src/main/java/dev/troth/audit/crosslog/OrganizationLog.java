@@ -16,6 +16,9 @@ import dev.troth.proto.Event;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeResolved;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Retirement;
+import dev.troth.proto.RetirementState;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
@@ -55,6 +58,7 @@ public final class OrganizationLog {
         boolean accepted;
 
         boolean changePending;
+        boolean withdrawn;
         boolean conditionLost;
         boolean expired;
 
@@ -80,6 +84,14 @@ public final class OrganizationLog {
     /** The {@code remaining_kw} of each Notice that was received, by round id. */
     final Map<String, List<Long>> noticeAmountsKw = new HashMap<>();
 
+    final Set<String> abandonedRoundIds = new HashSet<>();
+
+    /** By organization, possibly this one: the height of the block that retired it. Later messages are discarded. */
+    final Map<String, Long> retirementHeights = new HashMap<>();
+
+    /** By retired peer: the height of its last block whose messages were executed. */
+    final Map<String, Long> lastExecutedHeights = new HashMap<>();
+
     final List<Violation> violations = new ArrayList<>();
     private final Map<String, Window> windowsByRound = new HashMap<>();
     private final Set<String> closedRoundIds = new HashSet<>();
@@ -98,7 +110,12 @@ public final class OrganizationLog {
     }
 
     void addBlock(SealedBlock block, List<Event> events) {
-        events.forEach(this::addEvent);
+        for (Event event : events) {
+            addEvent(event);
+            if (event.getOrganization().hasRetirementChanged()) {
+                addRetirement(event.getOrganization().getRetirementChanged(), block);
+            }
+        }
         if (block.getOutput().nextTimerMillis() <= block.getOutput().timeMillis()) {
             timerBacklogHeights.add(block.getHeight());
         }
@@ -111,6 +128,16 @@ public final class OrganizationLog {
             height++;
         }
         return height;
+    }
+
+    private void addRetirement(Retirement retirement, SealedBlock block) {
+        if (retirement.getState() != RetirementState.RETIREMENT_STATE_LEAVING) {
+            retirementHeights.putIfAbsent(retirement.getId(), block.getHeight());
+        }
+        if (retirement.getState() == RetirementState.RETIREMENT_STATE_RETIRING) {
+            lastExecutedHeights.put(
+                    retirement.getId(), AuditedLog.getLastHeight(block.getChainState(), retirement.getId()));
+        }
     }
 
     private void addEvent(Event event) {
@@ -130,15 +157,47 @@ public final class OrganizationLog {
                     .add(event.getParticipation().getNoticeReceived().getRemainingKw());
         } else if (event.getParticipation().hasClosingObserved()) {
             closeRound(actorId, event.getHeight());
+        } else if (event.getParticipation().getOutcomeApplied().getStatus() == RoundStatus.ROUND_STATUS_ABANDONED) {
+            abandonRound(actorId);
         } else if (event.getParticipation().hasOutcomeApplied()) {
             closeRound(actorId, event.getHeight());
-            if (appliedOutcomes.put(actorId, event.getParticipation().getOutcomeApplied()) != null) {
+            if (appliedOutcomes.put(actorId, event.getParticipation().getOutcomeApplied()) != null
+                    || abandonedRoundIds.contains(actorId)) {
                 violations.add(new Violation(
                         Promise.ONE_OUTCOME, organizationId + " applied two outcomes of round " + actorId));
             }
         } else if (event.hasEscrow()) {
             addEscrowEvent(event);
         }
+    }
+
+    private void abandonRound(String roundId) {
+        if (!lastExecutedHeights.containsKey(Identifiers.getOrganizationId(roundId))) {
+            violations.add(new Violation(
+                    Promise.ONE_OUTCOME,
+                    organizationId + " abandoned round " + roundId + " without retiring its home"));
+        } else if (appliedOutcomes.containsKey(roundId)) {
+            violations.add(new Violation(
+                    Promise.ONE_OUTCOME,
+                    organizationId + " abandoned round " + roundId + " after applying its outcome"));
+        }
+        abandonedRoundIds.add(roundId);
+    }
+
+    private void abandonPledge(String pledgeId, String resourceId, long consumedKw) {
+        LocalPledge pledge = getPledge(pledgeId);
+        if (pledge.accepted
+                && !pledge.withdrawn
+                && pledge.resolution == null
+                && pledge.cancelledHeight == 0
+                && consumedKw < pledge.claimedKw) {
+            violations.add(new Violation(
+                    Promise.NO_DOUBLE_COUNT,
+                    "abandoned pledge " + pledgeId + " consumed " + consumedKw + " kW of the " + pledge.claimedKw
+                            + " kW that round " + pledge.roundId + " may have committed"));
+        }
+        getResource(resourceId).add(pledge.window, consumedKw);
+        getResource(resourceId).markDeclined(pledge.window, consumedKw);
     }
 
     private void closeRound(String roundId, long height) {
@@ -194,6 +253,8 @@ public final class OrganizationLog {
                     cancelPledge(pledgeId, resourceId, logged.getHeight());
                 }
             }
+            case ABANDONED ->
+                abandonPledge(pledgeId, resourceId, event.getAbandoned().getConsumedKw());
             case CONDITION_LOST -> getPledge(pledgeId).conditionLost = true;
             default -> {}
         }
@@ -268,6 +329,7 @@ public final class OrganizationLog {
 
     private static void endChange(LocalPledge pledge, boolean accepted, long height) {
         pledge.changePending = false;
+        pledge.withdrawn |= accepted;
         if (!accepted && pledge.cancelledHeight != 0 && pledge.reportedHeight == 0) {
             pledge.reportedHeight = height;
         }

@@ -57,7 +57,7 @@ final class EffectEvidence {
     private final BitSet activated = new BitSet();
     private final BitSet declined = new BitSet();
     private final BitSet lost = new BitSet();
-    private final BitSet timedOut = new BitSet();
+    private final Map<Integer, DeclineCause> homeDeclines = new HashMap<>();
 
     /** The effects that their owner may have withheld for a cause that the home learns only afterward. */
     private final BitSet possiblyWithheld = new BitSet();
@@ -134,7 +134,17 @@ final class EffectEvidence {
                     }
                 });
             case ACKNOWLEDGEMENT_TIMED_OUT ->
-                event.getAcknowledgementTimedOut().getNumbersList().forEach(timedOut::set);
+                event.getAcknowledgementTimedOut()
+                        .getNumbersList()
+                        .forEach(number -> homeDeclines.put(number, DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED));
+            case PARTICIPANT_RETIRED ->
+                event.getParticipantRetired().getDeclinedNumbersList().forEach(number -> {
+                    homeDeclines.put(number, DeclineCause.DECLINE_CAUSE_RETIRED);
+                    getPledge
+                            .apply(number)
+                            .setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                            .setDeclineCause(DeclineCause.DECLINE_CAUSE_RETIRED);
+                });
             case SETTLED -> settled = true;
             default -> {}
         }
@@ -160,16 +170,16 @@ final class EffectEvidence {
             finding = Finding.UNKNOWN;
         }
         PledgeExplanation.Builder pledge = getPledge.apply(number);
-        if (timedOut.get(number)) {
-            pledge.setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
-                    .setDeclineCause(DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED);
+        DeclineCause homeCause = homeDeclines.get(number);
+        if (homeCause != null) {
+            pledge.setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED).setDeclineCause(homeCause);
         }
-        String decline = timedOut.get(number) ? "; the home cancelled it" : "; it was reported as declined";
+        String decline = homeCause != null ? "; the home cancelled it" : "; it was reported as declined";
         pledge.setEffectState(finding.state)
                 .setConditionLost(lost.get(number))
                 .setReason(pledge.getReason()
                         + (lost.get(number) ? "; it then lost its condition" : "")
-                        + (declined.get(number) || timedOut.get(number)
+                        + (declined.get(number) || homeCause != null
                                 ? decline
                                         + EventDescriptions.describeDecline(
                                                 pledge.getDeclineCause(), pledge.getDeclineReason())

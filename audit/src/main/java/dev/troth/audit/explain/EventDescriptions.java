@@ -161,6 +161,13 @@ public final class EventDescriptions {
             case DELIVERY_REPORTED ->
                 "reported that " + getPledgeId.apply(event.getDeliveryReported().getNumber()) + " delivered "
                         + event.getDeliveryReported().getDeliveredKwh() + " kWh";
+            case PARTICIPANT_RETIRED ->
+                "retired " + event.getParticipantRetired().getOrganizationId()
+                        + (event.getParticipantRetired().getDeclinedNumbersCount() == 0
+                                ? ""
+                                : ", and counts as declined "
+                                        + listPledges(
+                                                event.getParticipantRetired().getDeclinedNumbersList()));
             case STOOD_DOWN -> describeStandDown(event.getStoodDown());
             case STAND_DOWN_CONFIRMED ->
                 "confirmed the stand-down at "
@@ -201,6 +208,7 @@ public final class EventDescriptions {
     /** Returns a suffix for the text of a decline, which is empty if nothing more is known. */
     static String describeDecline(DeclineCause cause, String reason) {
         return switch (cause) {
+            case DECLINE_CAUSE_RETIRED -> " because the home retired its organization";
             case DECLINE_CAUSE_STAND_DOWN -> " because the round stood down";
             case DECLINE_CAUSE_UNACKNOWLEDGED -> " because it was not acknowledged in time";
             case DECLINE_CAUSE_UNSPECIFIED, UNRECOGNIZED -> reason.isEmpty() ? "" : " (" + reason + ")";

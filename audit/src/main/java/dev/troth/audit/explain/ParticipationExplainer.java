@@ -38,7 +38,8 @@ public final class ParticipationExplainer {
         List<CertifiedEvent> events = new ArrayList<>();
         List<TimelineEntry.Builder> eventEntries = new ArrayList<>();
         List<TimelineEntry.Builder> entries = new ArrayList<>();
-        for (VerifiedMessage verified : Iterables.concat(participation.received(), participation.sent())) {
+        for (VerifiedMessage verified :
+                Iterables.concat(participation.received(), participation.sent(), participation.abandonments())) {
             BlockHeader header = verified.header();
             StreamMessage message = verified.message();
             TimelineEntry.Builder entry = TimelineEntry.newBuilder()
@@ -85,6 +86,7 @@ public final class ParticipationExplainer {
                         .getAnnounce()
                         .getTerms())
                 .setSettled(participation.isSettled())
+                .setAbandoned(participation.isAbandoned())
                 .setParticipantId(participation.participantId())
                 .addAllDisagreements(participation.disagreements())
                 .addAllNotProven(VerifiedParticipation.NOT_PROVEN)
@@ -102,6 +104,11 @@ public final class ParticipationExplainer {
                                 Identifiers.join(
                                         verified.sender(), message.getOffer().getName()),
                                 message.getOffer().getTerms());
+            case ABANDONED ->
+                "retired the home "
+                        + (message.getAbandoned().getOutcomeKnown()
+                                ? "after it had applied the outcome"
+                                : "without the outcome, and abandoned the round");
             default -> Json.print(message);
         };
     }
@@ -123,6 +130,10 @@ public final class ParticipationExplainer {
             case STAND_DOWN -> event.setStoodDown(message.getStandDown());
             case STAND_DOWN_CONFIRMED -> event.setStandDownConfirmed(message.getStandDownConfirmed());
             case ACKNOWLEDGEMENT_TIMEOUT -> event.setAcknowledgementTimedOut(message.getAcknowledgementTimeout());
+            case RETIREMENT_DECLINES ->
+                event.getParticipantRetiredBuilder()
+                        .setOrganizationId(participation.participantId())
+                        .addAllDeclinedNumbers(message.getRetirementDeclines().getNumbersList());
             case DELIVERY_REPORT -> event.setDeliveryReported(message.getDeliveryReport());
             case CONFIRMED -> event.setConfirmed(message.getConfirmed());
             case PLEDGE_ANSWER -> event.setOfferAnswered(toOfferAnswered(message.getPledgeAnswer()));

@@ -1,5 +1,6 @@
 package dev.troth.audit.explain;
 
+import static dev.troth.proto.Disposition.DISPOSITION_ABANDONED;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
@@ -17,6 +18,7 @@ import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Applied;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Event;
 import dev.troth.proto.OfferAnswered;
@@ -179,8 +181,12 @@ public final class RoundExplainer {
                                 ? "; it was released by itself or with power that its condition rests on"
                                 : "");
             case DISPOSITION_STANDBY -> "the round's cap left it out, and it was retained as standby";
-            case DISPOSITION_DECLINED -> "it was declined before the decision";
-            case DISPOSITION_UNSPECIFIED, UNRECOGNIZED ->
+            case DISPOSITION_DECLINED ->
+                "it was declined before the decision"
+                        + (pledge.getDeclineCause() == DeclineCause.DECLINE_CAUSE_RETIRED
+                                ? EventDescriptions.describeDecline(pledge.getDeclineCause(), "")
+                                : "");
+            case DISPOSITION_UNSPECIFIED, DISPOSITION_ABANDONED, UNRECOGNIZED ->
                 throw new InvariantViolation("the verified outcome gives pledge " + pledge.getId() + " no disposition");
         };
     }

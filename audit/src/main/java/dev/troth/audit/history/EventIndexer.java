@@ -114,6 +114,7 @@ record EventIndexer(Database database, String organizationId) {
                         formatEnum(event.getResolved().getDisposition()),
                         event.getResolved().getCommittedKw(),
                         id);
+            case ABANDONED -> markAbandoned(id);
             case EFFECT_ISSUED ->
                 database.execute("UPDATE pledges SET issued_at_millis = ? WHERE pledge_id = ?", timeMillis, id);
             case CONDITION_LOST ->
@@ -178,6 +179,14 @@ record EventIndexer(Database database, String organizationId) {
                 "UPDATE pledges SET status = 'REFUSED', refusal = ? WHERE pledge_id = ?",
                 formatEnum(refusal.getCode()),
                 id);
+    }
+
+    /** A pledge that has a disposition keeps it: only a change of it was pending. */
+    private void markAbandoned(String id) {
+        database.execute("""
+                UPDATE pledges SET disposition = coalesce(nullif(disposition, ''), 'ABANDONED'),
+                  refusal = iif(status = 'PENDING', 'INVALID_STATE', refusal), status = iif(status = 'PENDING', 'REFUSED', status)
+                WHERE pledge_id = ?""", id);
     }
 
     private void markWithdrawn(String id) {

@@ -75,13 +75,18 @@ final class AgreementCheck {
 
     /** {@code termsHash} is empty for a round of rules version 1. {@code received} starts with the announcement. */
     static List<String> listDisagreements(
-            Rules rules, ByteString termsHash, List<VerifiedMessage> received, List<VerifiedMessage> sent) {
+            Rules rules,
+            ByteString termsHash,
+            List<VerifiedMessage> received,
+            List<VerifiedMessage> sent,
+            List<VerifiedMessage> abandonments) {
         AgreementCheck check = new AgreementCheck(rules, termsHash);
         check.allowsStandby =
                 received.getFirst().message().getAnnounce().getTerms().getStandbyKw() > 0;
         sent.forEach(verified -> check.recordRequest(verified.message()));
         received.stream().skip(1).forEach(check::checkReceived);
         sent.forEach(check::checkSent);
+        abandonments.forEach(verified -> check.checkAbandonment(verified, sent));
         return List.copyOf(check.disagreements);
     }
 
@@ -151,6 +156,8 @@ final class AgreementCheck {
                         committed.containsAll(
                                 message.getAcknowledgementTimeout().getNumbersList()),
                         "names a pledge that is not committed");
+            case RETIREMENT_DECLINES ->
+                requireAccepted(verified, message.getRetirementDeclines().getNumbersList());
             case WARNING ->
                 WarningUpdates.getNumberLists(message.getWarning())
                         .forEach(numbers -> requireAccepted(verified, numbers));
@@ -215,6 +222,17 @@ final class AgreementCheck {
                                 message.getStandDownConfirmed().getAtMillis()),
                         "confirms no listed StandDown");
             default -> {}
+        }
+    }
+
+    private void checkAbandonment(VerifiedMessage verified, List<VerifiedMessage> sent) {
+        if (verified.message().getAbandoned().getOutcomeKnown()) {
+            require(verified, summary != null, "has outcome_known=true, and no outcome is listed");
+        } else {
+            require(
+                    verified,
+                    sent.stream().noneMatch(other -> other.message().hasApplied()),
+                    "abandons a round whose outcome its sender applied");
         }
     }
 
@@ -339,7 +357,7 @@ final class AgreementCheck {
             case DISPOSITION_CAPACITY_TAKEN, DISPOSITION_UNCONFIRMED -> isShared;
             case DISPOSITION_ROUND_ABORTED -> !isFinalized;
             case DISPOSITION_CONDITION_UNMET, DISPOSITION_SURPLUS -> true;
-            case DISPOSITION_UNSPECIFIED, UNRECOGNIZED -> false;
+            case DISPOSITION_ABANDONED, DISPOSITION_UNSPECIFIED, UNRECOGNIZED -> false;
         };
     }
 

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Lists the messages that one block exchanged with the homes of other organizations' rounds. */
+/** Lists the messages that one block exchanged with the homes of other organizations' rounds, and its abandonments. */
 public final class BlockMessages {
     /** {@code location} has the sender and the sequence number. */
     public record Entry(String roundId, MessageLocation location, StreamMessage message) {}
@@ -26,6 +26,8 @@ public final class BlockMessages {
     enum Direction {
         FROM_HOME,
         TO_HOME,
+        /** From the participant to itself. */
+        ABANDONMENT,
         NO_ROUND;
 
         static Direction of(StreamMessage message) {
@@ -40,6 +42,7 @@ public final class BlockMessages {
                         STANDBY_RELEASE,
                         STAND_DOWN,
                         ACKNOWLEDGEMENT_TIMEOUT,
+                        RETIREMENT_DECLINES,
                         PLEDGE_ANSWER,
                         WITHDRAW_ANSWER,
                         PREPARE,
@@ -59,7 +62,8 @@ public final class BlockMessages {
                         GRANT_REPORTS,
                         STAND_DOWN_CONFIRMED,
                         DELIVERY_REPORT -> TO_HOME;
-                case CONTROL, PROBE, PROBE_ANSWER, KIND_NOT_SET -> NO_ROUND;
+                case ABANDONED -> ABANDONMENT;
+                case CONTROL, PROBE, PROBE_ANSWER, PARTICIPANT_RETIRED, ADMITTED, KIND_NOT_SET -> NO_ROUND;
             };
         }
     }
@@ -82,7 +86,9 @@ public final class BlockMessages {
         }
         String ownId = Certificates.getTrustedHeader(block.getCertificate()).getOrganizationId();
         for (OutgoingBatch sent : block.getOutgoingList()) {
-            if (!sent.getReceiver().equals(ownId) && homeFilter.test(sent.getReceiver())) {
+            if (sent.getReceiver().equals(ownId)) {
+                messages.addAbandonments(ownId, sent, homeFilter);
+            } else if (homeFilter.test(sent.getReceiver())) {
                 messages.addBatch(sent.getReceiver(), ownId, sent.getFirstSequence(), sent.getBatch());
             }
         }
@@ -95,13 +101,27 @@ public final class BlockMessages {
         for (int index = 0; index < messages.size(); index++) {
             StreamMessage message = parseMessage(messages.get(index));
             if (Direction.of(message) == direction && Identifiers.isValidName(message.getRoundName())) {
-                MessageLocation location = MessageLocation.newBuilder()
-                        .setSender(sender)
-                        .setSequence(firstSequence + index)
-                        .build();
-                entries.add(new Entry(Identifiers.join(homeId, message.getRoundName()), location, message));
+                addEntry(homeId, sender, firstSequence + index, message);
             }
         }
+    }
+
+    private void addAbandonments(String ownId, OutgoingBatch sent, Predicate<String> homeFilter) {
+        PackedBytes messages = Batches.getMessages(sent.getBatch());
+        for (int index = 0; index < messages.size(); index++) {
+            StreamMessage message = parseMessage(messages.get(index));
+            if (message.hasAbandoned() && homeFilter.test(message.getAbandoned().getHomeId())) {
+                addEntry(message.getAbandoned().getHomeId(), ownId, sent.getFirstSequence() + index, message);
+            }
+        }
+    }
+
+    private void addEntry(String homeId, String sender, long sequence, StreamMessage message) {
+        MessageLocation location = MessageLocation.newBuilder()
+                .setSender(sender)
+                .setSequence(sequence)
+                .build();
+        entries.add(new Entry(Identifiers.join(homeId, message.getRoundName()), location, message));
     }
 
     /** A faulty peer can certify malformed bytes, which belong to no round. */

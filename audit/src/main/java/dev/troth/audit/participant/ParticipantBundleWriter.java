@@ -52,7 +52,9 @@ public final class ParticipantBundleWriter {
         Map<BatchProof, BundleBatch.Builder> batches = new LinkedHashMap<>();
         for (BlockMessages.Entry entry : BlockMessages.listEntries(block, homeId::equals)) {
             MessageLocation location = entry.location();
-            if (entry.roundId().equals(roundId)
+            if (entry.roundId().equals(roundId) && entry.message().hasAbandoned()) {
+                addMessage(batches, BlockProofs.fromArchive(block, getKeyHistory), location);
+            } else if (entry.roundId().equals(roundId)
                     && location.getSequence() > lastSequenceBySender.getOrDefault(location.getSender(), -1L)) {
                 lastSequenceBySender.put(location.getSender(), location.getSequence());
                 BlockProofs proofs = proofsBySender.computeIfAbsent(
@@ -60,8 +62,7 @@ public final class ParticipantBundleWriter {
                         sender -> sender.equals(homeId)
                                 ? BlockProofs.fromArchive(block, getKeyHistory)
                                 : BlockProofs.fromSentBatch(block, homeId, getKeyHistory));
-                batches.computeIfAbsent(proofs.getBatchProof(location), this::startBatch)
-                        .addMessages(proofs.getMessageProof(location));
+                addMessage(batches, proofs, location);
             }
         }
         for (BundleBatch.Builder batch : batches.values()) {
@@ -78,6 +79,12 @@ public final class ParticipantBundleWriter {
                 .addAllKeyHistories(keys.listHistories(getKeyHistory))
                 .build()
                 .writeTo(output);
+    }
+
+    private void addMessage(
+            Map<BatchProof, BundleBatch.Builder> batches, BlockProofs proofs, MessageLocation location) {
+        batches.computeIfAbsent(proofs.getBatchProof(location), this::startBatch)
+                .addMessages(proofs.getMessageProof(location));
     }
 
     private BundleBatch.Builder startBatch(BatchProof proof) {

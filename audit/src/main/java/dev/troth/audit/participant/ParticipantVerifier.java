@@ -16,6 +16,7 @@ import dev.troth.proto.BundleBatch;
 import dev.troth.proto.Federation;
 import dev.troth.proto.MessageProof;
 import dev.troth.proto.ParticipantBundle;
+import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,10 +39,13 @@ public final class ParticipantVerifier {
         BundleKeys keys = new BundleKeys(federation, bundle.getKeyHistoriesList());
         List<VerifiedMessage> received = new ArrayList<>();
         List<VerifiedMessage> sent = new ArrayList<>();
+        List<VerifiedMessage> abandonments = new ArrayList<>();
         for (List<VerifiedMessage> batch :
                 ParallelVerification.verifyAll(bundle.getBatchesList(), part -> verifyBatch(bundle, keys, part))) {
             for (VerifiedMessage message : batch) {
-                List<VerifiedMessage> stream = message.sender().equals(bundle.getParticipantId()) ? sent : received;
+                List<VerifiedMessage> stream = message.message().hasAbandoned()
+                        ? abandonments
+                        : message.sender().equals(bundle.getParticipantId()) ? sent : received;
                 if (!stream.isEmpty() && stream.getLast().sequence() >= message.sequence()) {
                     throw new VerificationException(
                             AgreementCheck.describeMessage(message) + " is listed twice or out of stream order");
@@ -66,7 +70,8 @@ public final class ParticipantVerifier {
                 bundle.getParticipantId(),
                 List.copyOf(received),
                 List.copyOf(sent),
-                AgreementCheck.listDisagreements(rules, termsHash, received, sent));
+                List.copyOf(abandonments),
+                AgreementCheck.listDisagreements(rules, termsHash, received, sent, abandonments));
     }
 
     private static List<VerifiedMessage> verifyBatch(ParticipantBundle bundle, BundleKeys keys, BundleBatch batch)
@@ -89,6 +94,13 @@ public final class ParticipantVerifier {
 
     private static boolean belongsToBundle(VerifiedMessage verified, ParticipantBundle bundle) {
         Direction direction = Direction.of(verified.message());
+        if (direction == Direction.ABANDONMENT) {
+            StreamMessage message = verified.message();
+            return verified.sender().equals(bundle.getParticipantId())
+                    && verified.receiver().equals(bundle.getParticipantId())
+                    && bundle.getRoundId()
+                            .equals(Identifiers.join(message.getAbandoned().getHomeId(), message.getRoundName()));
+        }
         boolean isFromHome = direction == Direction.FROM_HOME;
         String homeId = isFromHome ? verified.sender() : verified.receiver();
         return direction != Direction.NO_ROUND

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param received the home's messages in stream order, from the announcement
  * @param sent the participant's messages in stream order
+ * @param abandonments the participant's Abandoned message to itself, if it retired the home while the round was live
  * @param disagreements empty if the two sides agree
  */
 public record VerifiedParticipation(
@@ -18,6 +19,7 @@ public record VerifiedParticipation(
         String participantId,
         List<VerifiedMessage> received,
         List<VerifiedMessage> sent,
+        List<VerifiedMessage> abandonments,
         List<String> disagreements) {
     /** What only the home's bundle or a replay can show. */
     public static final List<String> NOT_PROVEN = List.of(
@@ -35,6 +37,12 @@ public record VerifiedParticipation(
                 .orElse(null);
     }
 
+    /** Returns whether the participant retired the home without the outcome. It has then ignored any listed outcome. */
+    public boolean isAbandoned() {
+        return abandonments.stream()
+                .anyMatch(verified -> !verified.message().getAbandoned().getOutcomeKnown());
+    }
+
     public boolean hasApplied() {
         return sent.stream().anyMatch(verified -> verified.message().hasApplied());
     }
@@ -42,6 +50,8 @@ public record VerifiedParticipation(
     /** Returns whether the participant has certified its effects, or has no pledge in the outcome. */
     public boolean isSettled() {
         Outcome outcome = findOutcome();
-        return outcome != null && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0);
+        return outcome != null
+                && !isAbandoned()
+                && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0);
     }
 }

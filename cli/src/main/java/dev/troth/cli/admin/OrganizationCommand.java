@@ -23,10 +23,12 @@ import picocli.CommandLine.Spec;
 /** {@code troth organization}. */
 @Command(
         name = "organization",
-        description = "Generate an organization's keys, replace its CA, or admit another organization.",
+        description = "Generate an organization's keys, replace its CA, admit or retire another one, or leave.",
         subcommands = {
             OrganizationCommand.InitCommand.class,
             OrganizationCommand.AdmitCommand.class,
+            RetirementCommands.LeaveCommand.class,
+            RetirementCommands.RetireCommand.class,
             OrganizationCommand.RotateCaCommand.class
         })
 public final class OrganizationCommand {

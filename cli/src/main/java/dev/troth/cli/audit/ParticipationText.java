@@ -16,7 +16,9 @@ final class ParticipationText {
         String status = outcome == null ? "has no outcome" : EventDescriptions.describeOutcome(outcome.getSummary());
         return "round " + part.roundId() + " " + status
                 + " at participant " + part.participantId()
-                + (part.isSettled() ? "; " : ", whose part is NOT settled; ")
+                + (part.isAbandoned()
+                        ? ", which ABANDONED it; "
+                        : part.isSettled() ? "; " : ", whose part is NOT settled; ")
                 + part.received().size() + " messages from the home and "
                 + part.sent().size() + " to it";
     }
@@ -44,6 +46,9 @@ final class ParticipationText {
         }
         if (part.hasApplied()) {
             facts.add(part.participantId() + " logged exactly the effects and releases of that outcome");
+        }
+        if (part.isAbandoned()) {
+            facts.add(part.participantId() + " retired the home before it had the outcome, and abandoned the round");
         }
         return facts;
     }

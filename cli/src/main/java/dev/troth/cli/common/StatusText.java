@@ -89,6 +89,8 @@ public final class StatusText {
         if (!outdatedIds.isEmpty()) {
             clauses.add("older rules at " + String.join(", ", outdatedIds));
         }
+        status.getRetirementsList()
+                .forEach(retirement -> clauses.add(retirement.getId() + " is " + formatEnum(retirement.getState())));
         return String.join("; ", clauses);
     }
 }

@@ -116,6 +116,8 @@ public final class EffectsCommand extends ClientCommand {
 
     private static String describe(EffectWarning warning) {
         String explanation = switch (warning.getReason()) {
+            case WARNING_REASON_PARTLY_ABANDONED ->
+                "another organization has retired the round's home, and its pledges get no effect";
             case WARNING_REASON_HOME_UNREACHABLE -> "the round's home does not answer, so no notice can arrive";
             case WARNING_REASON_UNACKNOWLEDGED -> "the round's home has no acknowledgement of it";
             case WARNING_REASON_CONDITION_AT_RISK -> "its condition needs an effect that is not acknowledged";

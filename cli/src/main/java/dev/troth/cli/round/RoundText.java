@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Prints rounds and pledges for a terminal. */
 public final class RoundText {
+    static final String ABANDONMENT = "the home is retired, and the outcome is unknown";
+
     private RoundText() {}
 
     /** Returns one line that says where the round stands, as {@code organizationId} reported it. */
@@ -30,6 +32,7 @@ public final class RoundText {
             case ROUND_STATUS_FINALIZED ->
                 line.append(formatPower(round.getCommittedKw()) + " committed" + formatRemainder(round) + ", target "
                         + target);
+            case ROUND_STATUS_ABANDONED -> line.append(ABANDONMENT + ", target " + target);
             case ROUND_STATUS_ABORTED -> {
                 line.append(formatEnum(round.getAbortReason()));
                 if (round.getSmallestSelectionKw() > 0) {
@@ -83,6 +86,12 @@ public final class RoundText {
                         ? ""
                         : "; WARNING: " + formatPower(round.getAssuredKw()) + " assured, no acknowledgement from "
                                 + String.join(", ", round.getUnconfirmedOrganizationsList()))
+                + (round.getAbandonedByCount() == 0
+                        ? ""
+                        : "; WARNING: abandoned by " + String.join(", ", round.getAbandonedByList()))
+                + (round.getRetiredParticipantsCount() == 0
+                        ? ""
+                        : "; retired: " + String.join(", ", round.getRetiredParticipantsList()))
                 + (round.getHomeUnreachable() ? "; WARNING: the home is unreachable" : "");
     }
 

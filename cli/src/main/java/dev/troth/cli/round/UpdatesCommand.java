@@ -118,6 +118,7 @@ public final class UpdatesCommand extends ClientCommand {
     private static String describe(RoundUpdate update) {
         String detail = switch (update.getStatus()) {
             case ROUND_STATUS_FINALIZED -> formatPower(update.getCommittedKw()) + " committed";
+            case ROUND_STATUS_ABANDONED -> RoundText.ABANDONMENT;
             case ROUND_STATUS_ABORTED -> formatEnum(update.getAbortReason());
             default ->
                 "%s of %s during %s, deadline %s"

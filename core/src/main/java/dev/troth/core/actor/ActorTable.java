@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +112,12 @@ public final class ActorTable<T extends Actor> {
 
     /** Returns the actors that have not retired, ascending by id. */
     public List<T> listLive() {
+        return listLive(_ -> true);
+    }
+
+    public List<T> listLive(Predicate<T> filter) {
         return resident.values().stream()
-                .filter(actor -> !actor.isRetired())
+                .filter(actor -> !actor.isRetired() && filter.test(actor))
                 .sorted(Comparator.comparing(Actor::getId))
                 .toList();
     }

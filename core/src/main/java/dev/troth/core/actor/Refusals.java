@@ -44,4 +44,10 @@ public final class Refusals {
     public static ApiError createUnknownRoundError(String roundId) {
         return ApiErrors.create(ERROR_CODE_UNKNOWN_ROUND, "round_id=" + roundId + " is not known to this organization");
     }
+
+    public static ApiError createLeavingError(String organizationId) {
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_INVALID_STATE,
+                organizationId + " is leaving the federation or has left it, and takes no new round or pledge");
+    }
 }

@@ -13,6 +13,7 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.NoticeIssued;
+import dev.troth.proto.PledgeAbandoned;
 import dev.troth.proto.PledgeAnswered;
 import dev.troth.proto.PledgeRecorded;
 import dev.troth.proto.PledgeResolved;
@@ -73,6 +74,8 @@ public final class EscrowEventCodec {
                 output.writeMessage(EscrowEvent.EFFECT_RESPONDED_FIELD_NUMBER, body);
             case PledgeEvent.Delivered(DeliveryReported body) ->
                 output.writeMessage(EscrowEvent.DELIVERY_REPORTED_FIELD_NUMBER, body);
+            case PledgeEvent.Abandoned(PledgeAbandoned body) ->
+                output.writeMessage(EscrowEvent.ABANDONED_FIELD_NUMBER, body);
             case PledgeEvent.Claimed(String instance) ->
                 output.writeString(EscrowEvent.EFFECT_CLAIMED_FIELD_NUMBER, instance);
             case PledgeEvent.ConditionInvalidated _ ->
@@ -103,6 +106,7 @@ public final class EscrowEventCodec {
             case LOCK_CHANGED -> new PledgeEvent.LockStateChanged(event.getLockChanged());
             case EFFECT_RESPONDED -> new PledgeEvent.Responded(event.getEffectResponded());
             case DELIVERY_REPORTED -> new PledgeEvent.Delivered(event.getDeliveryReported());
+            case ABANDONED -> new PledgeEvent.Abandoned(event.getAbandoned());
             case EFFECT_CLAIMED -> new PledgeEvent.Claimed(event.getEffectClaimed());
             case CONDITION_LOST -> new PledgeEvent.ConditionInvalidated();
             case NOTICE_ISSUED -> new PledgeEvent.Noticed(event.getNoticeIssued());

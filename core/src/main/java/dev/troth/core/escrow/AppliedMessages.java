@@ -40,7 +40,7 @@ final class AppliedMessages {
 
     /** Takes the round's {@code outcome_applied} event. */
     void answerOutcome(Participation round, ParticipationEvent event, long timeMillis) {
-        if (round.getPledges().getAcceptedCount() == 0) {
+        if (round.getPledges().getAcceptedCount() == 0 || round.isAbandoned()) {
             return;
         }
         Answer answer = new Answer(round, event, timeMillis);

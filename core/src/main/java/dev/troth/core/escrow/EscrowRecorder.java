@@ -157,6 +157,16 @@ final class EscrowRecorder {
             }
         }
         recordChanges(round, decision.pledgeChanges());
+        if (decision.participationEvents().isEmpty()
+                && decision.pledgeChanges().stream()
+                        .anyMatch(change -> Abandonment.isDecline(change.event())
+                                && mayHaveLostDependents(round, change.pledge()))) {
+            declinedRounds.add(round);
+        }
+        if (!round.getAbandonedBy().isEmpty()
+                && decision.participationEvents().stream().anyMatch(ParticipationEvent::hasOutcomeApplied)) {
+            output.warnings().addAll(round.getWarningState().listChanges(round, WarningState.NONE));
+        }
         if (round.getTerms().getStandbyKw() != 0) {
             output.warnings().addAll(round.getWarningState().listForCall(round, decision.pledgeChanges()));
         }
@@ -285,6 +295,9 @@ final class EscrowRecorder {
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
         boolean wasStandby = pledge.isStandby();
+        if (event instanceof PledgeEvent.Abandoned) {
+            releaseCharges(round, pledge);
+        }
         long sequence = appendEvent(resource, pledge, event);
         if (resources.applyEvent(resource, pledge, event, sequence, log.getHeight(), log.getRules())) {
             resources.updateIndexes(resource);
@@ -301,7 +314,8 @@ final class EscrowRecorder {
                 output.answeredPledges().add(pledge.toView());
             }
             case PledgeEvent.Resolved _ when !wasStandby -> addSubjectUsage(round, pledge, -1);
-            case PledgeEvent.WithdrawalAnswered _ -> output.answeredPledges().add(pledge.toView());
+            case PledgeEvent.WithdrawalAnswered _, PledgeEvent.Abandoned _ ->
+                output.answeredPledges().add(pledge.toView());
             case PledgeEvent.LockStateChanged(LockChanged change)
             when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();
             case PledgeEvent.Issued(long kw, boolean late) -> addEffect(round, pledge, kw, late);
@@ -424,5 +438,14 @@ final class EscrowRecorder {
                 .forEach(pledges ->
                         pledges.sort(Comparator.comparingLong(pledge -> pledge.get(PledgeField.RECORDED_SEQUENCE))));
         return pledgesByResource;
+    }
+
+    private void releaseCharges(Participation round, OwnPledge abandoned) {
+        if (abandoned.isPending()) {
+            indexes.applyAnswered(round, abandoned);
+        }
+        if (!abandoned.isSet(PledgeField.DISPOSITION)) {
+            addSubjectUsage(round, abandoned, -1);
+        }
     }
 }

@@ -146,4 +146,15 @@ final class GrantDecisions {
     private static EscrowEvent.Builder createEvent(RoundPledges round) {
         return EscrowEvent.newBuilder().setRoundId(round.getId());
     }
+
+    /** Ends each grant of an abandoned round. The home may have committed all of it. */
+    static List<GrantChange> consumeGrants(RoundPledges round) {
+        return round.listGrants().stream()
+                .map(grant -> new GrantChange(
+                        grant.resource,
+                        createEvent(round)
+                                .setGrantEnded(GrantEnded.newBuilder().setConsumedKw(grant.getHeldKw()))
+                                .build()))
+                .toList();
+    }
 }

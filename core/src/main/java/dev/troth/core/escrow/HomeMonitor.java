@@ -190,6 +190,10 @@ final class HomeMonitor {
     /** Time alone ends no monitoring, because an outage of this organization could then hide one of the home. */
     private void endMonitoring(String homeId, Home home) {
         StoredTimers.Timer timer;
+        // A retired home never answers, so its rounds stay marked without a timer.
+        while (probes.isRetired(homeId) && (timer = home.marked.pollDue(TimerQueue.NEVER)) != null) {
+            home.removeStart(timer);
+        }
         while (!home.unmarked.isEmpty()
                 && (timer = home.unmarked.pollDue(probes.getAnsweredRequestMillis(homeId))) != null) {
             home.removeStart(timer);

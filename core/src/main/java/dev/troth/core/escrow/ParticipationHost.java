@@ -65,6 +65,7 @@ public final class ParticipationHost {
     /** Of the executing block. */
     private final List<RoundUpdate> updates = new ArrayList<>();
 
+    private final DeliveryEnd deliveryEnd = new DeliveryEnd();
     private long decidedCount;
 
     /**
@@ -178,6 +179,9 @@ public final class ParticipationHost {
             addUndecided(round);
         } else if (event.hasOutcomeApplied()) {
             newlyDecided.add(round);
+            if (log.getRules().has(Feature.RETIREMENT)) {
+                deliveryEnd.addRound(round);
+            }
             getBudget(round.getHomeId()).removeRound(round.getTerms());
             decided.put(Long.toString(++decidedCount), round.getId());
         }
@@ -260,6 +264,10 @@ public final class ParticipationHost {
     public void evictStored(long storedHeight, long maxRetainedBytes) {
         rounds.evictStored(storedHeight, log.getTimeMillis(), maxRetainedBytes);
         decided.evictStored(storedHeight);
+    }
+
+    public DeliveryEnd getDeliveryEnd() {
+        return deliveryEnd;
     }
 
     private Participation createRound(ParticipationRow row) {

@@ -29,6 +29,7 @@ public final class ParticipationViews {
         Round.Builder view = Round.newBuilder()
                 .setId(round.getId())
                 .setTerms(round.getTerms())
+                .addAllAbandonedBy(round.getAbandonedBy())
                 .setRulesVersion(round.getRules().getVersion())
                 .setPledgedKw(round.getPledges().getPledgedKw())
                 .setPledgeCount(round.getPledges().getAcceptedCount());

@@ -114,13 +114,14 @@ final class PledgeCommands {
         if (overload == null && !round.isClosed()) {
             overload = checkHome.apply(round.getHomeId());
         }
-        if (overload != null) {
+        boolean isRetired = overload != null && overload.getCode() == ERROR_CODE_INVALID_STATE;
+        if (overload != null && !isRetired) {
             return refuse(overload);
         }
         OwnPledge replaced = terms.getReplaces().isEmpty()
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
-        ApiError refusal = checkNewPledge(resource, round, terms, replaced, block);
+        ApiError refusal = isRetired ? overload : checkNewPledge(resource, round, terms, replaced, block);
         if (refusal != null) {
             PledgeRefused refused = PledgeRefused.newBuilder()
                     .setTerms(terms)
@@ -326,6 +327,10 @@ final class PledgeCommands {
     }
 
     private static ApiError createClosedError(Participation round, long nowMillis) {
+        if (round.isAbandoned()) {
+            return ApiErrors.create(
+                    ERROR_CODE_INVALID_STATE, "round " + round.getId() + " is abandoned, because its home is retired");
+        }
         OutcomeSummary outcome = round.getOutcome();
         boolean pastDeadline =
                 outcome == null || Math.max(outcome.getDecidedAtMillis(), nowMillis) >= round.getDeadlineMillis();

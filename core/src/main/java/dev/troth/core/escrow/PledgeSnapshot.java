@@ -4,6 +4,7 @@ import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.view.PledgeView;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeDetails;
@@ -40,7 +41,7 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
 
     @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (isPending()) {
+        if (isPending() || (!wasAccepted() && getDisposition() == Disposition.DISPOSITION_ABANDONED)) {
             return null;
         }
         return MessageLocation.newBuilder()

@@ -234,7 +234,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isSet(PledgeField.CONDITION_LOST);
     }
 
-    /** Returns whether the pledge was firm or locked when it was declined, which was before the outcome. */
+    /** Returns whether the pledge was firm or locked when it was declined or abandoned, which was before the outcome. */
     final boolean isConsumedByDecline() {
         return isSet(PledgeField.CONSUMED_BY_DECLINE);
     }

@@ -49,6 +49,7 @@ final class Resolutions {
             Disposition disposition = dispositions.getDispositions(position);
             if (disposition == Disposition.UNRECOGNIZED
                     || disposition == DISPOSITION_UNSPECIFIED
+                    || disposition == Disposition.DISPOSITION_ABANDONED
                     || (disposition == DISPOSITION_DECLINED && !pledge.isDeclined())) {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " has an unknown disposition");

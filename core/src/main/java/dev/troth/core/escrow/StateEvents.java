@@ -78,7 +78,7 @@ final class StateEvents {
                 ParticipationStateLogged.newBuilder().setTerms(round.getTerms()).setClosing(round.hasSeenPrepare());
         OutcomeSummary outcome = round.getOutcome();
         if (outcome != null) {
-            MessageLocation location = Objects.requireNonNull(round.getOutcomeLocation());
+            MessageLocation location = Objects.requireNonNull(round.getOutcomeLocation(round.getHomeId()));
             state.setOutcome(outcome).setOutcomeSequence(location.getSequence()).setOutcomeHeight(location.getHeight());
         }
         return ParticipationEvent.newBuilder().setState(state).build();

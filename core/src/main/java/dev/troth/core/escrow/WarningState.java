@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
 import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_HOME_UNREACHABLE;
+import static dev.troth.proto.WarningReason.WARNING_REASON_PARTLY_ABANDONED;
 import static dev.troth.proto.WarningReason.WARNING_REASON_STAND_DOWN;
 import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * @param warning the home's last one, with every pledge that is not assured
  * @param standDownAtMillis 0 without a stand-down
  */
-record WarningState(@Nullable Warning warning, boolean homeUnreachable, long standDownAtMillis) {
+record WarningState(
+        @Nullable Warning warning, boolean homeUnreachable, long standDownAtMillis, List<String> abandonedBy) {
+    static final WarningState NONE = new WarningState(null, false, 0, List.of());
+
     /** Each of a round's feed entries repeats them. */
     private static final int MAX_LISTED_ORGANIZATION_COUNT = 8;
 
@@ -92,12 +96,15 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable, long sta
                 .collect(Collectors.toSet());
         return calledNames.isEmpty()
                 ? List.of()
-                : listChanges(round, new WarningState(null, false, 0)).stream()
+                : listChanges(round, NONE).stream()
                         .filter(entry -> calledNames.contains(entry.pledgeName()))
                         .toList();
     }
 
     private WarningReason findReason(Participation round, int number) {
+        if (!abandonedBy.isEmpty()) {
+            return WARNING_REASON_PARTLY_ABANDONED;
+        }
         if (homeUnreachable) {
             return WARNING_REASON_HOME_UNREACHABLE;
         }
@@ -120,10 +127,8 @@ record WarningState(@Nullable Warning warning, boolean homeUnreachable, long sta
     }
 
     private List<String> listOrganizations() {
-        return warning == null
-                ? List.of()
-                : warning.getUnconfirmedOrganizationsList().stream()
-                        .limit(MAX_LISTED_ORGANIZATION_COUNT)
-                        .toList();
+        List<String> ids =
+                warning == null || !abandonedBy.isEmpty() ? abandonedBy : warning.getUnconfirmedOrganizationsList();
+        return ids.stream().limit(MAX_LISTED_ORGANIZATION_COUNT).toList();
     }
 }

@@ -51,6 +51,7 @@ final class Actors {
                 machineRow.getDecidedRoundCount(),
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 liveRounds::add);
+        participations.getDeliveryEnd().restoreState(organizationId, machineRow);
         rounds = new RoundHost(
                 organizationId,
                 store,

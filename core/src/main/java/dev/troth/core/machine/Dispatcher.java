@@ -4,6 +4,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_DEADLINE_PASSED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_CLOSE;
 
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
@@ -55,6 +56,9 @@ final class Dispatcher {
                     delivery.needsAcknowledgement(),
                     actors.log.getTimeMillis(),
                     actors.log.getRules());
+            if (actors.streams.isRetired(delivery.delivery().sender())) {
+                continue;
+            }
             for (int index = 0; index < delivery.messages().size(); index++) {
                 prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
                 PreparedInput.Message message = delivery.messages().get(index);
@@ -85,6 +89,10 @@ final class Dispatcher {
     }
 
     void fireTimers() {
+        if (actors.organization.getRetirements().findRetiringId() != null) {
+            RetirementSteps.endWaits(actors, input.getTimerWork());
+            deliverLocalMessages();
+        }
         actors.escrow.declineDueEffects(StateMachine.DEFAULT_TIMER_WORK);
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
@@ -176,7 +184,12 @@ final class Dispatcher {
                         inbound,
                         input.retiredRoundIds,
                         actors.organization.getOrganizationIds().size());
-            } else if (!message.hasControl()) {
+            } else if (message.getControl() == STREAM_CONTROL_CLOSE
+                    && actors.log.getRules().has(Feature.RETIREMENT)) {
+                actors.organization.getRetirements().handleClose(inbound.sender());
+            } else if (message.hasAbandoned()) {
+                actors.escrow.handleAbandonment(inbound, inbound.sender().equals(actors.organizationId));
+            } else if (!message.hasControl() && !message.hasAdmitted()) {
                 actors.escrow.handleMessage(inbound);
             }
             flow.onMessageDelivered(inbound);
@@ -285,6 +298,11 @@ final class Dispatcher {
             case CHANGE_KEY_SET -> organization.changeKeySet(caller, command.getChangeKeySet());
             case ADD_ORGANIZATION -> organization.addOrganization(caller, command.getAddOrganization());
             case RECORD_OPERATOR_ACTION -> organization.recordOperatorAction(caller, command.getRecordOperatorAction());
+            case RETIRE_ORGANIZATION ->
+                organization
+                        .getRetirements()
+                        .retireOrganization(
+                                caller, command.getRetireOrganization(), () -> RetirementSteps.findObligation(actors));
             case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
         };
     }

@@ -76,6 +76,10 @@ final class FlowController {
     /** Returns why a new pledge cannot be offered to {@code homeId} now, or null. */
     @Nullable
     ApiError checkOffer(String homeId, String subject, PledgeTerms terms) {
+        ApiError retirement = RetirementSteps.checkOffer(actors, homeId);
+        if (retirement != null) {
+            return retirement;
+        }
         ApiError excess = actors.log.getRules().has(Feature.SUBJECT_SHARES)
                 ? actors.escrow.checkSubjectShare(subject, terms.getResource(), remainingHeapBytes)
                 : null;

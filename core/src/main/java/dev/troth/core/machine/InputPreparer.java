@@ -1,6 +1,12 @@
 package dev.troth.core.machine;
 
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
+import static dev.troth.proto.StreamMessage.KindCase.ACTIVATE;
+import static dev.troth.proto.StreamMessage.KindCase.APPLIED;
+import static dev.troth.proto.StreamMessage.KindCase.CONFIRM;
+import static dev.troth.proto.StreamMessage.KindCase.CONFIRMED;
+import static dev.troth.proto.StreamMessage.KindCase.PREPARE;
+import static dev.troth.proto.StreamMessage.KindCase.VOTES;
 
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -94,6 +100,7 @@ final class InputPreparer {
                     ACTIVATED,
                     GRANT_REPORTS,
                     DELIVERY_REPORT,
+                    PARTICIPANT_RETIRED,
                     STAND_DOWN_CONFIRMED -> true;
             case ANNOUNCE,
                     PLEDGE_ANSWER,
@@ -112,6 +119,9 @@ final class InputPreparer {
                     STANDBY_RELEASE,
                     STAND_DOWN,
                     ACKNOWLEDGEMENT_TIMEOUT,
+                    ABANDONED,
+                    RETIREMENT_DECLINES,
+                    ADMITTED,
                     GRANT_REQUESTS,
                     CONTROL,
                     PROBE,
@@ -152,9 +162,7 @@ final class InputPreparer {
             InboundMessage empty = new InboundMessage(sender, sequence, "", StreamMessage.getDefaultInstance());
             return new PreparedInput.Message(empty, "the bytes are not a StreamMessage");
         }
-        String roundId = Identifiers.isValidName(message.getRoundName())
-                ? Identifiers.join(isAddressedToHome(message) ? organizationId : sender, message.getRoundName())
-                : "";
+        String roundId = resolveRoundId(sender, message);
         InboundMessage inbound = new InboundMessage(sender, sequence, roundId, message);
         String defect = findDefect(inbound, batch.getLength(index));
         if (defect == null && message.hasAnnounce()) {
@@ -169,6 +177,9 @@ final class InputPreparer {
         // Parts of a message are copied into events and rows, which must not carry content that no rule has checked.
         if (message.getSerializedSize() != byteCount) {
             return "the message has an unknown field or a non-minimal encoding";
+        }
+        if (message.hasParticipantRetired() || message.hasAdmitted()) {
+            return "an organization sends kind=" + message.getKindCase() + " only to itself";
         }
         if (inbound.roundId().isEmpty() && !message.hasControl() && !message.hasProbe() && !message.hasProbeAnswer()) {
             return "round_name is not a valid name";
@@ -250,5 +261,16 @@ final class InputPreparer {
             }
         }
         return canonical.build();
+    }
+
+    private String resolveRoundId(String sender, StreamMessage message) {
+        String homeId = isAddressedToHome(message) ? organizationId : sender;
+        if (message.hasAbandoned()) {
+            homeId = message.getAbandoned().getHomeId();
+            if (!Identifiers.isValidName(homeId)) {
+                return "";
+            }
+        }
+        return Identifiers.isValidName(message.getRoundName()) ? Identifiers.join(homeId, message.getRoundName()) : "";
     }
 }

@@ -15,6 +15,7 @@ import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.Window;
@@ -168,6 +169,11 @@ final class Queries implements StateQueries {
                 .mapToLong(Participation::getDeadlineMillis)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public @Nullable MessageLocation findAdmission(String organizationId) {
+        return machine.getActors().organization.findAdmission(organizationId);
     }
 
     /** The cursor is the position of the next round to list. */

@@ -57,7 +57,7 @@ final class RoundSnapshot implements RoundView {
                 : UnaryOperator.identity();
         visitedPledgeCount = countVisitedPledges(participation, round, firstIndex, limit);
         view = summary.build();
-        outcomeLocation = participation.getOutcomeLocation();
+        outcomeLocation = participation.getOutcomeLocation(actors.organizationId);
         lastEventHeight = round == null ? 0 : round.getLastHeight();
     }
 

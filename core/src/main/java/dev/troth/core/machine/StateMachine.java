@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.EscrowOutput;
+import dev.troth.core.organization.Retirements;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
@@ -108,7 +109,9 @@ public final class StateMachine {
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
         dispatcher.fireTimers();
-        sendPostponedMessages(dispatcher, input.block.getCheckpoint());
+        Retirements retirements = actors.organization.getRetirements();
+        sendPostponedMessages(dispatcher, input.block.getCheckpoint() || retirements.hasClosingStreams());
+        retirements.closeStreams();
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
@@ -151,6 +154,9 @@ public final class StateMachine {
 
     /** Returns the first of the timers that closing, settling and the streams need. */
     long getNextProtocolTimerMillis() {
+        if (actors.organization.getRetirements().findRetiringId() != null) {
+            return timeMillis;
+        }
         long heartbeatMillis =
                 actors.rounds.getScheduler().isAnyGraceRunning() || actors.probes.needsHeartbeat(timeMillis)
                         ? timeMillis + HEARTBEAT_MILLIS
@@ -238,6 +244,9 @@ public final class StateMachine {
         if (rules != previousRules) {
             actors.organization.recordActivation();
         }
+        if (rules.has(Feature.RETIREMENT) && !previousRules.has(Feature.RETIREMENT)) {
+            actors.participations.getDeliveryEnd().beginTracking(actors.participations.getDecidedCount());
+        }
         if (rules.has(Feature.COMPLETE_ESCROW_LOG) && !previousRules.has(Feature.COMPLETE_ESCROW_LOG)) {
             actors.escrow.logState();
         }
@@ -252,7 +261,7 @@ public final class StateMachine {
 
     private List<RowSource> captureChanges(long height) {
         MachineRow row = actors.clock
-                .writeTo(MachineRow.newBuilder())
+                .writeTo(actors.participations.getDeliveryEnd().writeTo(MachineRow.newBuilder()))
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
                 .setPledgeMemoryGib(actors.resources.captureMemorySetting())

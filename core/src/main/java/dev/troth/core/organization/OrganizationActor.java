@@ -11,20 +11,27 @@ import dev.troth.proto.Genesis;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.KnownOrganization;
 import dev.troth.proto.LogHead;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.OrganizationRow;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.TokenRow;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The state of the organization itself. Its actor id is empty. */
 final class OrganizationActor extends Actor {
     private final NavigableMap<String, ByteString> digestByOrganizationId = new TreeMap<>();
+    private final NavigableMap<String, Retirement> retirementsById = new TreeMap<>();
+    private final Map<String, MessageLocation> admissionsById = new TreeMap<>();
     private final Tokens tokens;
     private Map<String, TokenRow> changedTokens = new LinkedHashMap<>();
     private List<String> organizationIds = List.of();
@@ -35,7 +42,15 @@ final class OrganizationActor extends Actor {
         super("", row.getLog());
         organizationId = row.getId();
         keySet = row.getKeySet();
-        row.getOrganizationsList().forEach(known -> addOrganization(known.getId(), known.getDigest()));
+        for (KnownOrganization known : row.getOrganizationsList()) {
+            addOrganization(known.getId(), known.getDigest());
+            if (known.hasRetirement()) {
+                retirementsById.put(known.getId(), known.getRetirement());
+            }
+            if (known.hasAdmission()) {
+                admissionsById.put(known.getId(), known.getAdmission());
+            }
+        }
         tokens = new Tokens(store);
     }
 
@@ -48,8 +63,14 @@ final class OrganizationActor extends Actor {
                 markTokenChanged(event.getTokenRevoked().getName());
             }
             case KEY_SET_CHANGED -> keySet = event.getKeySetChanged();
-            case ORGANIZATION_ADDED ->
+            case ORGANIZATION_ADDED -> {
                 addOrganization(event.getOrganizationAdded().getId(), getDigest(event.getOrganizationAdded()));
+                if (event.hasAdmission()) {
+                    admissionsById.put(event.getOrganizationAdded().getId(), event.getAdmission());
+                }
+            }
+            case RETIREMENT_CHANGED ->
+                retirementsById.put(event.getRetirementChanged().getId(), event.getRetirementChanged());
             case OPERATOR_ACTION, COMMAND_REFUSED, INVALID_MESSAGE, RULES_ACTIVATED -> {}
             case KIND_NOT_SET -> throw new InvariantViolation("organization event without a kind");
         }
@@ -85,8 +106,13 @@ final class OrganizationActor extends Actor {
         OrganizationRow.Builder builder =
                 OrganizationRow.newBuilder().setId(organizationId).setKeySet(keySet);
 
-        digestByOrganizationId.forEach((id, digest) -> builder.addOrganizations(
-                KnownOrganization.newBuilder().setId(id).setDigest(digest)));
+        digestByOrganizationId.forEach((id, digest) -> {
+            KnownOrganization.Builder known =
+                    KnownOrganization.newBuilder().setId(id).setDigest(digest);
+            Optional.ofNullable(retirementsById.get(id)).ifPresent(known::setRetirement);
+            Optional.ofNullable(admissionsById.get(id)).ifPresent(known::setAdmission);
+            builder.addOrganizations(known);
+        });
         LogHead log = captureLogHead();
         Map<String, TokenRow> tokenRows = changedTokens;
         changedTokens = new LinkedHashMap<>();
@@ -94,6 +120,20 @@ final class OrganizationActor extends Actor {
             output.accept(Table.ORGANIZATION.encodeRow(builder.setLog(log).build(), ""));
             tokenRows.forEach((name, token) -> output.accept(Table.TOKEN.encodeRow(token, name)));
         });
+    }
+
+    Retirement getRetirement(String id) {
+        return retirementsById.getOrDefault(id, Retirement.getDefaultInstance());
+    }
+
+    /** Ascending by id. The caller must not change the collection. */
+    Collection<Retirement> getRetirements() {
+        return retirementsById.values();
+    }
+
+    @Nullable
+    MessageLocation findAdmission(String id) {
+        return admissionsById.get(id);
     }
 
     private void applyGenesis(Genesis genesis) {

@@ -11,6 +11,7 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.actor.Streams;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.CommandResult;
@@ -29,6 +30,7 @@ import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.OrganizationRow;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TokenRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ public final class OrganizationHost {
     private final EventLog log;
     private final Streams streams;
     private final OrganizationActor actor;
+    private final Retirements retirements;
     /** The members at the start of the block. The inbox also accepts a new member from the next block on. */
     private List<String> organizationIds;
 
@@ -49,6 +52,7 @@ public final class OrganizationHost {
         this.log = log;
         this.streams = streams;
         actor = new OrganizationActor(row, store);
+        retirements = new Retirements(actor, log, streams, this::recordEvent);
         organizationIds = actor.getOrganizationIds();
     }
 
@@ -110,7 +114,20 @@ public final class OrganizationHost {
     /** Only admission checks the caller's role. The inbox reads this command from the block too, and must decide alike. */
     public CommandResult addOrganization(Caller caller, Organization organization) {
         if (!actor.hasOrganizationId(organization.getId())) {
-            recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setOrganizationAdded(organization));
+            OrganizationEvent.Builder event =
+                    OrganizationEvent.newBuilder().setCaller(caller).setOrganizationAdded(organization);
+            if (log.getRules().has(Feature.ADMISSION_RECEIPTS)) {
+                String ownId = actor.getOrganizationId();
+                event.setAdmission(MessageLocation.newBuilder()
+                        .setSender(ownId)
+                        .setSequence(streams.getSentCount(ownId))
+                        .setHeight(log.getHeight()));
+                streams.send(
+                        ownId,
+                        "",
+                        StreamMessage.newBuilder().setAdmitted(organization).build());
+            }
+            recordEvent(event);
         } else if (!actor.hasOrganization(organization)) {
             return Refusals.refuse(
                     ERROR_CODE_ID_CONFLICT,
@@ -168,6 +185,15 @@ public final class OrganizationHost {
 
     public void captureChanges(List<RowSource> sources) {
         actor.captureChanges(sources);
+    }
+
+    public Retirements getRetirements() {
+        return retirements;
+    }
+
+    /** Returns the location of the message that certifies the admission of {@code id}, if there is one. */
+    public @Nullable MessageLocation findAdmission(String id) {
+        return actor.findAdmission(id);
     }
 
     /**

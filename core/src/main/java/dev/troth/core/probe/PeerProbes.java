@@ -238,6 +238,10 @@ public final class PeerProbes implements Freshness {
         return peerId.equals(organizationId) ? null : evidenceByPeer.computeIfAbsent(peerId, this::computeEvidence);
     }
 
+    public boolean isRetired(String peerId) {
+        return streams.isRetired(peerId);
+    }
+
     private @Nullable PeerFreshness computeEvidence(String peerId) {
         Peer peer = peers.get(peerId);
         boolean isOverdue = getOverdueMillis(peerId) <= log.getTimeMillis();

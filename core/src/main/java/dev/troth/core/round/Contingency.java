@@ -83,6 +83,9 @@ final class Contingency {
             case NOTICE_SENT ->
                 event.getNoticeSent().getLostNumbersList().forEach(number -> awaited.remove(number - 1));
             case EFFECT_REPORTED -> applyReport(round, event.getEffectReported(), timeMillis);
+            case PARTICIPANT_RETIRED ->
+                RetiredOwners.listDeclines(event.getParticipantRetired())
+                        .forEach(report -> applyReport(round, report, timeMillis));
             case STOOD_DOWN -> {
                 standDown = event.getStoodDown();
                 unconfirmedOwners.or(round.findEffectOwners());

@@ -100,6 +100,10 @@ final class DecidedEvaluation {
 
     /** An Applied answers the Outcome as if that were a probe. Without one, an owner must be fresh since the decision. */
     private boolean isFresh(int ownerIndex) {
+        if (round.isOwnerRetired(ownerIndex)) {
+            // It answers nothing more. Its pledges are declined unless their effects stand.
+            return true;
+        }
         String ownerId = round.getAudience().getOrganizationId(ownerIndex);
         long decidedMillis = Objects.requireNonNull(round.getOutcome()).getDecidedAtMillis();
         return settlement.hasApplied(ownerIndex)

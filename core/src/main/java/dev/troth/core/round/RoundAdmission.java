@@ -70,7 +70,14 @@ public final class RoundAdmission {
                             + Instant.ofEpochMilli(log.getTimeMillis()));
         }
 
+        if (streams.isRetired(organizationId)) {
+            return new CommandResult.Refused(Refusals.createLeavingError(organizationId));
+        }
         for (String memberId : terms.getAudienceList()) {
+            if (streams.isRetired(memberId)) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_ARGUMENT, "audience names the retired organization " + memberId);
+            }
             if (Collections.binarySearch(organizationIds, memberId) < 0) {
                 return Refusals.refuse(
                         ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);

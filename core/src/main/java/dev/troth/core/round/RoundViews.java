@@ -32,6 +32,11 @@ public final class RoundViews {
         }
         Audience audience = round.getAudience();
         AcceptedPledges pledges = round.getPledges();
+        for (int index = 0; index < audience.size(); index++) {
+            if (round.isOwnerRetired(index)) {
+                view.addRetiredParticipants(audience.getOrganizationId(index));
+            }
+        }
         Settlement settlement = round.getOutcome() == null ? null : round.getSettlement();
         BitSet owing;
         if (settlement != null) {
@@ -47,10 +52,11 @@ public final class RoundViews {
         }
         Confirmations confirmations = round.findConfirmations();
         for (int index = 0; index < audience.size(); index++) {
-            if (owing.get(index)
+            boolean isAwaited = owing.get(index)
                     || round.getAwaitedPeers().get(index)
                     || (settlement != null && settlement.awaitsApplied(index))
-                    || (confirmations != null && confirmations.owesAnswer(index))) {
+                    || (confirmations != null && confirmations.owesAnswer(index));
+            if (isAwaited && !round.isOwnerRetired(index)) {
                 view.addWaitingFor(audience.getOrganizationId(index));
             }
             if (settlement != null && settlement.hasApplied(index)) {

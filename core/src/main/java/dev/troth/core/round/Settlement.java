@@ -68,6 +68,16 @@ final class Settlement {
         }
     }
 
+    /** Stops awaiting {@code owners}, which have {@code pledges}. One that has not applied the outcome never counts as if it had. */
+    void removeOwners(BitSet owners, BitSet pledges) {
+        PledgeSets.intersect(owners, unapplied).stream().forEach(ownerIndex -> {
+            pledgeCounts[ownerIndex] = 0;
+            recordApplied(ownerIndex);
+        });
+        deferred.andNot(pledges);
+        activating.andNot(pledges);
+    }
+
     void recordActivated(BitSet indexes, boolean expectsAnswer) {
         deferred.andNot(indexes);
         if (expectsAnswer) {

@@ -71,6 +71,8 @@ final class SettlementEvaluation {
         BitSet fresh = round.getRules().has(Feature.FRESH_CONFIRMATION)
                 ? ConfirmationRules.removeStale(round, blockRules, PledgeSets.unite(ready, applied), nowMillis)
                 : PledgeSets.unite(selection.solve(ready), applied);
+        // A retired owner answers nothing more. Its pledges are declined unless their effects stand.
+        fresh.or(pledges.selectByOwner(round::isOwnerRetired));
         // In version 1, only an Activate ends a deferral, also of an effect that rests on a declined pledge.
         BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES) ? pledges.selectDeclined() : new BitSet();
         boolean isNearWindowEnd = RoundTimers.isNearWindowEnd(round, blockRules, nowMillis);

@@ -164,6 +164,10 @@ public enum Feature {
     AUTHENTICATED_ADMISSIONS(3),
     /** A token can have {@code expires_at}. */
     TOKEN_EXPIRY(4),
+    /** An organization can leave, and can retire a peer. It applies to the rounds of every version. */
+    RETIREMENT(4),
+    /** The admission of a member has a receipt. */
+    ADMISSION_RECEIPTS(4),
     /** An admin's put with a stale version leaves an agent's limits in force only if it repeats the admin's last put. */
     CHECKED_PUT_REPEATS(3),
     /** A put tests exactly the budgets that it adds or lowers, against all energy of their periods that is not declined. */

@@ -21,6 +21,7 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
@@ -103,7 +104,17 @@ public final class Validation {
             case CHANGE_KEY_SET -> checkKeySet("key_set", command.getChangeKeySet());
             case ADD_ORGANIZATION -> checkOrganization(command.getAddOrganization());
             case RECORD_OPERATOR_ACTION -> checkOperatorAction(command.getRecordOperatorAction());
+            case RETIRE_ORGANIZATION -> checkRetirement(command.getRetireOrganization());
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");
+        }
+    }
+
+    private static void checkRetirement(RetireOrganizationRequest request) throws InvalidFieldException {
+        checkNoUnknownField("request", request);
+        checkName("id", request.getId());
+        checkText("reason", request.getReason());
+        if (request.getReason().isBlank()) {
+            throw new InvalidFieldException("reason", "is required");
         }
     }
 

@@ -2,6 +2,7 @@ package dev.troth.core.view;
 
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Resource;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.Token;
 import java.util.List;
 
@@ -20,6 +21,8 @@ public sealed interface CommandResult {
             implements CommandResult {}
 
     record OfToken(Token token) implements CommandResult {}
+
+    record OfRetirement(Retirement retirement) implements CommandResult {}
 
     /** For key set changes, new organizations and operator actions. */
     record Recorded() implements CommandResult {}

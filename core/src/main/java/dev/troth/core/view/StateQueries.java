@@ -6,6 +6,7 @@ import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsResponse;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Window;
 import java.util.Map;
@@ -31,6 +32,10 @@ public interface StateQueries {
     boolean mayAddMemory(Command command);
 
     boolean hasResource(String resourceId);
+
+    /** Returns the location of the message that certifies the admission of a member, if there is one. */
+    @Nullable
+    MessageLocation findAdmission(String organizationId);
 
     ListResourcesResponse listResources(String after, int limit);
 

@@ -48,7 +48,7 @@ final class DisruptedWorkload {
     /** One unit for one second is 1 kWh. */
     private static final long UNIT_KW = 3_600;
 
-    private static final long OPEN_MILLIS = 400;
+    static final long OPEN_MILLIS = 400;
     private static final long PRUNING_MILLIS = 180_000;
 
     /** Rules version 4 refuses a window that ends sooner after the deadline. */

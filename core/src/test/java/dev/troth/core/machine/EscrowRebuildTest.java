@@ -32,8 +32,12 @@ class EscrowRebuildTest {
         var derating = new RandomGrantTest.Workload(28);
         derating.runAndCheck();
         derating.east.events.forEach(event -> observed.add(getKind(event)));
-        for (long seed = 0; seed < 10; seed++) {
+        for (long seed = 0; seed < 40; seed++) {
             var workload = new ContingencyWorkload(seed);
+            if (seed >= 10) {
+                RandomRetirementTest.scheduleRetirements(
+                        new SplittableRandom(seed), workload.federation, Requests.DEADLINE);
+            }
             workload.run();
             workload.federation
                     .getOrganizations()

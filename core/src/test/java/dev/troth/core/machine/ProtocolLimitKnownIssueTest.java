@@ -16,7 +16,6 @@ import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.RoundStatus;
-import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,19 +43,6 @@ class ProtocolLimitKnownIssueTest extends Scenario {
         assertThat(listEffects("home")).hasSize(1);
         assertThat(getRound(ROUND).getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_FINALIZED);
         assertThat(getRound(ROUND).getRemainingKw()).isZero();
-    }
-
-    @Test
-    void holdsCapacityForAHomeThatNeverReturns() {
-        openRound(ROUND, createRoundTerms(10).setWindow(createWindowAtOffsets(10_000, 30_000)));
-        submitAccepted(ROUND, "p", createFirm("east:plant", 10));
-
-        federation.isolate("home", DEADLINE + Duration.ofDays(1).toMillis());
-        federation.runUntil(DEADLINE + Duration.ofMinutes(10).toMillis());
-
-        assertThat(getHeldKw("east:plant")).isEqualTo(10);
-        assertThat(getRound("east", ROUND).getStatus())
-                .isIn(RoundStatus.ROUND_STATUS_OPEN, RoundStatus.ROUND_STATUS_CLOSING);
     }
 
     @Test

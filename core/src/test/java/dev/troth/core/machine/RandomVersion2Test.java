@@ -69,7 +69,8 @@ class RandomVersion2Test {
             return runWithUpgrades(seed, workload.federation, workload::run);
         });
 
-        // ContingencyWorkload reaches standby, stand-downs, claims and delivery reports.
+        // ContingencyWorkload reaches standby, stand-downs, claims and delivery reports. RandomRetirementTest reaches
+        // abandonment.
         if (initialRules != Rules.VERSION_1) {
             assertThat(observed)
                     .as("the workload reaches every kind of event")
@@ -78,6 +79,7 @@ class RandomVersion2Test {
                             EscrowEvent.KindCase.DELIVERY_REPORTED,
                             EscrowEvent.KindCase.EFFECT_CLAIMED,
                             EscrowEvent.KindCase.GRANT_RESTORED_KW,
+                            EscrowEvent.KindCase.ABANDONED,
                             EscrowEvent.KindCase.PLEDGE_STATE,
                             EscrowEvent.KindCase.LOCK_CHANGED))
                     .contains(
@@ -87,9 +89,13 @@ class RandomVersion2Test {
                     .containsAll(listValuesExcept(
                             ParticipationEvent.KindCase.STATE,
                             ParticipationEvent.KindCase.STAND_DOWN_RECEIVED,
+                            ParticipationEvent.KindCase.ABANDONED_BY,
                             ParticipationEvent.KindCase.PREPARE_ANSWERED,
                             ParticipationEvent.KindCase.CONFIRM_ANSWERED))
-                    .containsAll(listValuesExcept(Disposition.UNRECOGNIZED, Disposition.DISPOSITION_STANDBY))
+                    .containsAll(listValuesExcept(
+                            Disposition.UNRECOGNIZED,
+                            Disposition.DISPOSITION_STANDBY,
+                            Disposition.DISPOSITION_ABANDONED))
                     .containsAll(listValuesExcept(EffectResponse.UNRECOGNIZED))
                     .containsAll(listValuesExcept(NoticeReason.UNRECOGNIZED))
                     .contains(ABORT_REASON_EXPIRED)

@@ -21,6 +21,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -150,5 +151,13 @@ final class Requests {
             case CommandResult.OfPledge(PledgeView pledge) -> pledge.toProto().getRefusal();
             default -> ApiError.getDefaultInstance();
         };
+    }
+
+    static Command createRetire(String organizationId) {
+        return Command.newBuilder()
+                .setRetireOrganization(RetireOrganizationRequest.newBuilder()
+                        .setId(organizationId)
+                        .setReason("bankruptcy"))
+                .build();
     }
 }

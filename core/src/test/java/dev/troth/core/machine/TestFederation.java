@@ -61,6 +61,7 @@ final class TestFederation {
     private final Map<String, Long> pausedUntil = new HashMap<>();
     private final Map<String, Long> extraDelaysMillis = new HashMap<>();
     private UnaryOperator<List<ByteString>> corruption = UnaryOperator.identity();
+    private final NavigableMap<Long, Runnable> scheduledActions = new TreeMap<>();
     private long nowMillis = START;
     private long batchCount;
     private long firstCheckpointMillis;
@@ -199,7 +200,24 @@ final class TestFederation {
         runUntil(nowMillis + millis);
     }
 
+    /** Runs {@code action} when the clock passes {@code timeMillis}, whatever workload advances it. */
+    void scheduleAction(long timeMillis, Runnable action) {
+        scheduledActions.merge(timeMillis, action, (first, second) -> () -> {
+            first.run();
+            second.run();
+        });
+    }
+
     void runUntil(long endMillis) {
+        while (!scheduledActions.isEmpty() && scheduledActions.firstKey() <= endMillis) {
+            var action = scheduledActions.pollFirstEntry();
+            executeBlocksUntil(action.getKey());
+            action.getValue().run();
+        }
+        executeBlocksUntil(endMillis);
+    }
+
+    private void executeBlocksUntil(long endMillis) {
         for (long nextMillis = getNextMillis(); nextMillis <= endMillis; nextMillis = getNextMillis()) {
             nowMillis = Math.max(nowMillis, nextMillis);
             Map<String, List<Delivery>> arrivals = takeArrivals();

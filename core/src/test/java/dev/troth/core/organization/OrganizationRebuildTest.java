@@ -49,7 +49,7 @@ final class OrganizationRebuildTest {
         BlockExecutor executor = BlockExecutor.load(store);
         for (int height = 1; height <= BLOCK_COUNT; height++) {
             Block.Builder block = Block.newBuilder()
-                    .setRulesVersion(Math.min(3, 1 + height / 100))
+                    .setRulesVersion(Math.min(4, 1 + height / 100))
                     .setCheckpoint(true);
             if (height == 1) {
                 Genesis.Builder genesis = block.getGenesisBuilder().setOrganizationId("home");
@@ -62,6 +62,16 @@ final class OrganizationRebuildTest {
                         .setCaller(createToken("token-" + random.nextInt(40), Role.ROLE_ADMIN)
                                 .getHolder())
                         .addCommands(drawCommand(random));
+            }
+            if (height > BLOCK_COUNT - 3) {
+                block.addCommandBatchesBuilder()
+                        .addCommandsBuilder()
+                        .getRetireOrganizationBuilder()
+                        .setReason("lost")
+                        .setId(List.copyOf(rebuilt.getOrganizationIds()).get(BLOCK_COUNT - height));
+                block.getCommandBatchesBuilderList()
+                        .getLast()
+                        .setCaller(createToken("admin", Role.ROLE_ADMIN).getHolder());
             }
             SealedBlock sealed = executor.seal(
                     executor.execute(executor.prepare(height, block.build().toByteString(), height - 1)));

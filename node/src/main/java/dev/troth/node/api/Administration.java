@@ -19,7 +19,10 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.ListTokensRequest;
 import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.Organization;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
@@ -146,6 +149,24 @@ final class Administration {
                 .thenCompose(_ -> commands.execute(
                         caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization)))
                 .thenApply(_ -> organization);
+    }
+
+    CompletableFuture<Retirement> retireOrganization(Caller caller, RetireOrganizationRequest request) {
+        Command command = Command.newBuilder().setRetireOrganization(request).build();
+        return access.runCommand(caller, Permission.ADMINISTER, RequestCosts.estimateCommand(command), () -> {
+                    commands.requireValid(command);
+                    if (!request.getForce()
+                            && replica.getStatus().getPeersList().stream()
+                                    .anyMatch(peer -> peer.getOrganizationId().equals(request.getId())
+                                            && peer.getReachability() != Reachability.REACHABILITY_UNREACHABLE)) {
+                        throw ApiErrors.createException(
+                                ErrorCode.ERROR_CODE_INVALID_STATE,
+                                request.getId()
+                                        + " is not known to be unreachable, and a retirement is permanent; let it run `troth organization leave`, or set force");
+                    }
+                    return commands.submit(caller, command);
+                })
+                .thenApply(result -> ((CommandResult.OfRetirement) result).retirement());
     }
 
     CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {

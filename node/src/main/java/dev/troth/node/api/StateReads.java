@@ -21,6 +21,7 @@ import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Role;
 import dev.troth.proto.Window;
@@ -247,5 +248,14 @@ final class StateReads {
 
     private static boolean isTooLarge(List<? extends Message> items) {
         return items.stream().mapToLong(Message::getSerializedSize).sum() > ApiLimits.MAX_PAGE_BYTES;
+    }
+
+    CompletableFuture<Receipt> getAdmission(String id) {
+        Parameters.requireName("id", id);
+        return replica.read(false, queries -> Optional.ofNullable(queries.findAdmission(id)))
+                .thenCompose(location -> receipts.read(location.orElse(null)))
+                .thenApply(receipt -> receipt.orElseThrow(() -> ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_NOT_FOUND,
+                        "organization id=" + id + " was not admitted under rules version 4 or later")));
     }
 }

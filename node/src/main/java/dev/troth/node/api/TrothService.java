@@ -35,6 +35,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
@@ -60,11 +61,14 @@ import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.ScrubArchiveRequest;
@@ -436,6 +440,16 @@ public final class TrothService {
 
     public CompletableFuture<Organization> addOrganization(Caller caller, Organization organization) {
         return administration.addOrganization(caller, organization);
+    }
+
+    public CompletableFuture<Receipt> getAdmission(Caller caller, GetAdmissionRequest request) {
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> stateReads.getAdmission(request.getId()));
+    }
+
+    public CompletableFuture<Retirement> retireOrganization(Caller caller, RetireOrganizationRequest request) {
+        return predatesContingencies()
+                ? refuseUntilActivation("retiring an organization")
+                : administration.retireOrganization(caller, request);
     }
 
     /** The result is valid for {@link #declareDiskIntact} only. */

@@ -22,6 +22,7 @@ final class PeerContext {
     private final KeySet initialKeySet;
     private final SpareConnections spareConnections;
     private final PeerDirectory directory;
+    private final RetirementTable retirements = new RetirementTable();
     private volatile @Nullable ChainState chainState;
 
     PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
@@ -99,6 +100,10 @@ final class PeerContext {
                 .map(Organization::getId)
                 .toList()
                 .indexOf(organizationId);
+    }
+
+    RetirementTable getRetirements() {
+        return retirements;
     }
 
     PeerDirectory getDirectory() {

@@ -61,12 +61,15 @@ final class PeerStatusTable {
 
     /** Returns true if nothing is known, because a wrong "unreachable" refuses pledges that could have succeeded. */
     boolean isReachable(String organizationId) {
-        return getReachability(findStatus(organizationId)) != Reachability.REACHABILITY_UNREACHABLE;
+        // The fold refuses a pledge to a retired home, and its answer is final.
+        return context.getRetirements().isRetired(organizationId)
+                || getReachability(findStatus(organizationId)) != Reachability.REACHABILITY_UNREACHABLE;
     }
 
     /** Returns the status of each peer, ascending by id, with this replica's own certified counts. */
     List<PeerStatus> getStatuses() {
         return context.getInboxState().getStreams().stream()
+                .filter(stream -> !context.getRetirements().isRetired(stream.getSender()))
                 .map(this::createStatus)
                 .toList();
     }

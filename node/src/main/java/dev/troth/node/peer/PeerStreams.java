@@ -28,6 +28,7 @@ import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.ReceptionReport;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamRequest;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class PeerStreams implements Projection {
     private final PeerContext context;
     private final GroupLinks links;
     private final BlockHistory history;
+    private final StateReader store;
     private final SerialExecutor sendExecutor;
     private final SerialExecutor receiveExecutor;
     private final StreamIndex index;
@@ -89,6 +91,7 @@ public final class PeerStreams implements Projection {
             Supplier<List<SigningKey>> signingKeys) {
         this.links = links;
         this.history = history;
+        this.store = store;
         context = new PeerContext(environment, organizationId, replicaId, federation);
         sendExecutor = environment.createExecutor("peer-send");
         receiveExecutor = environment.createExecutor("peer-receive");
@@ -121,6 +124,7 @@ public final class PeerStreams implements Projection {
 
     /** Call it before the first {@link #onCertified}. */
     public void start() {
+        context.getRetirements().loadRows(store);
         ChainState state = history.getChainState();
         context.setChainState(state);
         rollbackDetector.checkStoredEvidence();
@@ -243,6 +247,10 @@ public final class PeerStreams implements Projection {
         return statuses.getStatuses();
     }
 
+    public List<Retirement> listRetirements() {
+        return context.getRetirements().listRetirements();
+    }
+
     public List<MemberStatus> getMemberStatuses() {
         return group.getMemberStatuses();
     }
@@ -259,6 +267,7 @@ public final class PeerStreams implements Projection {
         StreamHeads heads = block.sealed().getStreamHeads();
         Certificate certificate = block.certificate();
         rollbackDetector.onCertified(state, certificate);
+        context.getRetirements().applyEvents(block.output().events());
         context.setChainState(state);
         for (OutgoingBatch batch : heads.getBatches()) {
             if (!batch.getReceiver().equals(context.getOrganizationId())) {
@@ -272,6 +281,7 @@ public final class PeerStreams implements Projection {
 
     @Override
     public void onStateInstalled(ChainState state) {
+        context.getRetirements().loadRows(store);
         context.setChainState(state);
         index.clear();
         sendExecutor.execute(() -> server.setState(state));
@@ -337,7 +347,9 @@ public final class PeerStreams implements Projection {
         String peerId = state.getFederation()
                 .getOrganizations((ordinal + sparePeerIndex) % organizationCount)
                 .getId();
-        if (receiver.get() == null && state.hasPeer(peerId)) {
+        if (receiver.get() == null
+                && state.hasPeer(peerId)
+                && !context.getRetirements().isRetired(peerId)) {
             List<Member> members = context.listPeerMembers(peerId);
             context.getSpareConnections()
                     .openSpare(

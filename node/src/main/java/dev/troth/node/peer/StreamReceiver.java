@@ -10,11 +10,14 @@ import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.RelayedResponse;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,6 +46,10 @@ final class StreamReceiver {
     private final Consumer<Slice> onSliceQueued;
     private final SliceQueue slices;
     private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
+
+    /** Closed. Other streams may still name one of them as their relay. */
+    private final Map<String, ReceivedStream> retiredStreams = new HashMap<>();
+
     private List<Reachability> reportedReachability = List.of();
     private long reportAgeMillis;
     private long lastSubscriptionId;
@@ -160,16 +167,16 @@ final class StreamReceiver {
 
     /** Returns the direct links to all replicas of the peer {@code organizationId}. */
     List<ReplicaLink> listDirectLinks(String organizationId) {
-        return Objects.requireNonNull(streams.get(organizationId)).getRoutes().listDirectLinks();
+        return getStream(organizationId).getRoutes().listDirectLinks();
     }
 
     long getRoundTripMillis(String organizationId) {
-        return Objects.requireNonNull(streams.get(organizationId)).getRoundTripMillis();
+        return getStream(organizationId).getRoundTripMillis();
     }
 
     /** Returns the time by which congestion extends the timeouts of the stream from {@code organizationId}. */
     long getMarginMillis(String organizationId) {
-        return Objects.requireNonNull(streams.get(organizationId)).getRoutes().getMarginMillis();
+        return getStream(organizationId).getRoutes().getMarginMillis();
     }
 
     void onResponse(ReplicaLink link, StreamResponse response) {
@@ -245,6 +252,7 @@ final class StreamReceiver {
         }
         // A stream that is new in the certified state is empty, because only this receiver proposes slices.
         addStreams(context.getInboxState());
+        closeRetiredStreams();
         streams.values().forEach(stream -> stream.onTick(TICK_MILLIS));
         congested =
                 streams.values().stream().anyMatch(stream -> stream.getRoutes().isCongested());
@@ -266,7 +274,9 @@ final class StreamReceiver {
         }
         for (Organization organization : organizations) {
             String sender = organization.getId();
-            if (state.hasPeer(sender) && !streams.containsKey(sender)) {
+            if (state.hasPeer(sender)
+                    && !streams.containsKey(sender)
+                    && !context.getRetirements().isRetired(sender)) {
                 var stream = new ReceivedStream(this, state, sender);
                 streams.put(sender, stream);
                 stream.getRoutes().start();
@@ -288,5 +298,19 @@ final class StreamReceiver {
                 .addAllConflicts(evidence.getConflicts(sender))
                 .build()));
         statusListener.accept(statuses);
+    }
+
+    private void closeRetiredStreams() {
+        for (Retirement retirement : context.getRetirements().listRetirements()) {
+            ReceivedStream stream = streams.remove(retirement.getId());
+            if (stream != null) {
+                retiredStreams.put(retirement.getId(), stream);
+                stream.getRoutes().close();
+            }
+        }
+    }
+
+    private ReceivedStream getStream(String sender) {
+        return Objects.requireNonNull(streams.getOrDefault(sender, retiredStreams.get(sender)));
     }
 }

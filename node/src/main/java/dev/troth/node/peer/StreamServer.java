@@ -285,7 +285,8 @@ final class StreamServer {
             }
             boolean isFromReceiver = request.getReceiver().equals(remoteId);
             if (request.getSender().equals(context.getOrganizationId())) {
-                return isFromReceiver || grants.isAuthorized(request, remoteId);
+                return !context.getRetirements().isStreamWithheld(request.getReceiver())
+                        && (isFromReceiver || grants.isAuthorized(request, remoteId));
             }
             return isFromReceiver
                     && peers.hasPeer(request.getSender())

@@ -445,6 +445,7 @@ public final class Replica implements ReplicaService {
                 .describe()
                 .setOrganizationId(config.organizationId())
                 .addAllPeers(peers.getPeerStatuses())
+                .addAllRetirements(peers.listRetirements())
                 .addAllMembers(members)
                 .setCompleteCopyCount((int) members.stream()
                         .filter(member -> member.getReporting() && !member.getIncomplete())

@@ -12,6 +12,7 @@ const DESCRIPTION_BY_DISPOSITION = {
   UNCONFIRMED: { tone: 'warning', label: 'Unconfirmed', reason: 'Its organization did not confirm it in time' },
   SURPLUS: { tone: 'neutral', label: 'Surplus' },
   STANDBY: { tone: 'active', label: 'Standby', reason: 'Held, and called if the round falls short' },
+  ABANDONED: { tone: 'critical', label: 'Abandoned', reason: 'The home was retired before its outcome arrived' },
   ROUND_ABORTED: { tone: 'neutral', label: 'Round aborted', reason: 'Released with the round' },
   DECLINED: { tone: 'critical', label: 'Declined', reason: 'Declined before the decision, and left out' },
 };
@@ -29,6 +30,12 @@ export const EFFECT_STATES = [
     tone: 'critical',
     matches: (pledge) => pledge.decline_cause === 'UNACKNOWLEDGED',
     reason: 'Declined, because it was not acknowledged in time',
+  },
+  {
+    label: 'Retired',
+    tone: 'critical',
+    matches: (pledge) => pledge.decline_cause === 'RETIRED',
+    reason: 'Declined, because its organization or the home was retired',
   },
   { label: 'Declined', tone: 'critical', matches: isDeclined, reason: 'Committed, but its owner reports no delivery' },
   { label: 'Expired', tone: 'critical', matches: isExpired, reason: 'Due after the window ended, and never issued' },

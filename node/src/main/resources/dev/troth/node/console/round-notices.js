@@ -14,7 +14,9 @@ export function renderRoundNotices(session, round, index) {
   return [
     round.stand_down && renderStandDownNotice(session, round),
     renderWaitNotice(session, round),
+    ...renderRetirementNotices(round),
     round.status !== 'ABORTED' &&
+      round.status !== 'ABANDONED' &&
       !isCurrent(session, round) &&
       renderNotice(
         'warning',
@@ -30,6 +32,29 @@ export function renderRoundNotices(session, round, index) {
         'critical',
         `Lost in pledges that are not listed here: ${isCurrent(session, round) && !round.standby_kw ? '' : 'at least '}${formatPower(index.unlistedLostKw)}.`,
         'They have lost their condition, were declined or have expired.',
+      ),
+  ];
+}
+
+function renderRetirementNotices(round) {
+  return [
+    round.status === 'ABANDONED' &&
+      renderNotice(
+        'critical',
+        `The home, ${getOrganizationId(round.id)}, is retired.`,
+        'The round may have finalized. No effect is issued here, and held capacity stays consumed for the window.',
+      ),
+    round.abandoned_by &&
+      renderNotice(
+        'critical',
+        `Abandoned by ${formatIds(round.abandoned_by, 10)}.`,
+        'They have retired the home, and have pledges that get no effect.',
+      ),
+    round.retired_participants &&
+      renderNotice(
+        'warning',
+        `Retired: ${formatIds(round.retired_participants, 10)}.`,
+        'The round no longer waits for them.',
       ),
   ];
 }

@@ -7,7 +7,7 @@ import { renderBadge } from './widgets.js';
 const LABEL_BY_ABORT_REASON = { TARGET_NOT_MET: 'target not met', CANCELLED: 'cancelled', EXPIRED: 'expired' };
 
 export function isDecided(round) {
-  return round.status === 'FINALIZED' || round.status === 'ABORTED';
+  return ['FINALIZED', 'ABORTED', 'ABANDONED'].includes(round.status);
 }
 
 /** Only a round's home knows the other organizations' pledges, the live total and the votes. */
@@ -54,6 +54,9 @@ export function isDecidedLate(round) {
 
 /** Returns `{tone, label}`. `hasLostPledge` reports a loss that the round's `remaining_kw` may not include. */
 export function describeRound(session, round, hasLostPledge = false) {
+  if (round.status === 'ABANDONED') {
+    return { tone: 'critical', label: 'Abandoned: outcome unknown' };
+  }
   if (round.status === 'ABORTED') {
     const tone = round.abort_reason === 'CANCELLED' ? 'neutral' : 'critical';
     return { tone, label: `Aborted: ${LABEL_BY_ABORT_REASON[round.abort_reason]}` };
@@ -69,7 +72,7 @@ export function describeRound(session, round, hasLostPledge = false) {
       return { tone: 'critical', label: 'Finalized, now below target' };
     }
     const isReduced = round.remaining_kw !== undefined || hasLostPledge;
-    const isAtRisk = round.unconfirmed_organizations || round.home_unreachable;
+    const isAtRisk = round.unconfirmed_organizations || round.home_unreachable || round.abandoned_by;
     return { tone: isReduced || isAtRisk ? 'warning' : 'good', label: isReduced ? 'Finalized, with losses' : 'Finalized' };
   }
   if (isAwaitingDecision(session, round)) {

@@ -12,6 +12,7 @@ import { renderNotice, renderTile } from './widgets.js';
 const { div, span } = html;
 
 const TEXT_BY_REASON = {
+  PARTLY_ABANDONED: 'Another organization has abandoned the round',
   HOME_UNREACHABLE: 'The home does not answer',
   UNACKNOWLEDGED: 'The home has no acknowledgement',
   STAND_DOWN: 'Ends early',

@@ -8,6 +8,7 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.NoticeIssued;
+import dev.troth.proto.PledgeAbandoned;
 import dev.troth.proto.WithdrawAnswer;
 import dev.troth.proto.WithdrawRequested;
 import org.jspecify.annotations.Nullable;
@@ -39,4 +40,6 @@ public sealed interface PledgeEvent {
     record Delivered(DeliveryReported body) implements PledgeEvent {}
 
     record Claimed(String instance) implements PledgeEvent {}
+
+    record Abandoned(PledgeAbandoned body) implements PledgeEvent {}
 }

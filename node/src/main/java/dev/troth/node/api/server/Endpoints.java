@@ -13,6 +13,7 @@ import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EndRoundRequest;
+import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -31,6 +32,7 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -150,6 +152,18 @@ final class Endpoints {
                     "/v1/organizations/{id}",
                     Organization.getDefaultInstance(),
                     TrothService::addOrganization),
+            create(
+                    "GetAdmission",
+                    GET,
+                    "/v1/organizations/{id}/admission",
+                    GetAdmissionRequest.getDefaultInstance(),
+                    TrothService::getAdmission),
+            create(
+                    "RetireOrganization",
+                    POST,
+                    "/v1/organizations/{id}/retire",
+                    RetireOrganizationRequest.getDefaultInstance(),
+                    TrothService::retireOrganization),
             create(
                     "DeclareDiskIntact",
                     POST,

@@ -85,7 +85,8 @@ final class LivenessProbe {
                 case ROUND_STATUS_FINALIZED -> lastResultsByHome.remove(home.getOrganizationId());
                 case ROUND_STATUS_OPEN, ROUND_STATUS_CLOSING ->
                     context.schedule(ANNOUNCEMENT_DELAY, () -> pollOutcome(home, roundId));
-                case ROUND_STATUS_ABORTED, ROUND_STATUS_UNSPECIFIED, UNRECOGNIZED -> openRound(home);
+                case ROUND_STATUS_ABORTED, ROUND_STATUS_ABANDONED, ROUND_STATUS_UNSPECIFIED, UNRECOGNIZED ->
+                    openRound(home);
             }
         });
     }

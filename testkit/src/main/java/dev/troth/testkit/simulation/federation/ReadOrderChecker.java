@@ -28,7 +28,7 @@ final class ReadOrderChecker {
         return switch (round.getStatus()) {
             case ROUND_STATUS_OPEN -> 1;
             case ROUND_STATUS_CLOSING -> 2;
-            case ROUND_STATUS_FINALIZED, ROUND_STATUS_ABORTED -> 3;
+            case ROUND_STATUS_FINALIZED, ROUND_STATUS_ABORTED, ROUND_STATUS_ABANDONED -> 3;
             case ROUND_STATUS_UNSPECIFIED, UNRECOGNIZED -> ABSENT;
         };
     }

@@ -1,0 +1,65 @@
+package dev.troth.checker;
+
+import dev.troth.proto.Disposition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Compares what a home decided with what its disconnected participants did. Work due by {@code settledByMillis} must be complete. */
+record AbandonmentChecker(FederationModel federation, long settledByMillis, Violations violations) {
+    void checkRound(RoundModel round) {
+        Map<LocalClaim, Long> committedKwByClaim = new HashMap<>();
+        Set<String> abandoningIds = new HashSet<>();
+        for (HomePledge pledge : round.pledges) {
+            LocalPledge local = federation.areDisconnected(round.homeId, pledge.organizationId)
+                    ? federation.findLocalPledge(pledge.organizationId, pledge.name)
+                    : null;
+            if (local == null || !pledge.isCommitted()) {
+                continue;
+            }
+            if (local.disposition == Disposition.DISPOSITION_ABANDONED) {
+                abandoningIds.add(pledge.organizationId);
+            }
+            LocalClaim claim = local.disposition == Disposition.DISPOSITION_ABANDONED ? local.claim : null;
+            boolean isConsumed = claim != null
+                    ? committedKwByClaim.merge(claim, pledge.committedKw, Long::sum) <= claim.consumedKw
+                    : pledge.committedKw
+                            <= local.claimedKw + (local.predecessor == null ? 0 : local.predecessor.claimedKw);
+            if (!isConsumed) {
+                violations.add(
+                        Check.NO_DOUBLE_COUNT,
+                        "round %s committed %s, whose owner released the capacity",
+                        round.id,
+                        pledge.getId());
+            }
+        }
+        abandoningIds.forEach(abandoningId -> checkWarned(round, abandoningId));
+    }
+
+    /** Whoever applied the outcome must learn that a committed pledge has no effect. */
+    private void checkWarned(RoundModel round, String abandoningId) {
+        Participation abandoned = federation.findParticipation(abandoningId, round.id);
+        if (abandoned == null
+                || abandoned.outcome == null
+                || abandoned.outcome.getDecidedAtMillis() > settledByMillis
+                || !round.version.includesVersion4()) {
+            return;
+        }
+        for (String memberId : round.audience) {
+            Participation other = federation.findParticipation(memberId, round.id);
+            if (other != null
+                    && !other.committed.isEmpty()
+                    && other.announcedMillis < abandoned.outcome.getDecidedAtMillis()
+                    && !federation.areDisconnected(memberId, abandoningId)
+                    && !other.abandonedBy.contains(abandoningId)) {
+                violations.add(
+                        Check.RETIREMENT,
+                        "%s has effects of %s, and no warning that %s abandoned it",
+                        memberId,
+                        round.id,
+                        abandoningId);
+            }
+        }
+    }
+}
