@@ -125,7 +125,10 @@ class RandomFederationTest {
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(LockState.UNRECOGNIZED)))
                 .containsAll(EnumSet.complementOf(EnumSet.of(
-                        Disposition.UNRECOGNIZED, Disposition.DISPOSITION_DECLINED, Disposition.DISPOSITION_STANDBY)));
+                        Disposition.UNRECOGNIZED,
+                        Disposition.DISPOSITION_DECLINED,
+                        Disposition.DISPOSITION_STANDBY,
+                        Disposition.DISPOSITION_ABANDONED)));
         assertThat(checksum.getValue())
                 .as("checksum of the events; other events for the same blocks need a new rules version")
                 .isEqualTo(releasedChecksum);
