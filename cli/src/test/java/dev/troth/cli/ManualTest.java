@@ -48,23 +48,6 @@ class ManualTest {
     }
 
     @Test
-    void retirementAbandonsTheRoundOfALostHome() throws Exception {
-        String setUp = ManualRunner.readBlocks("docs/operations.md", "set-up").getFirst();
-        String retirement =
-                ManualRunner.readBlocks("docs/operations.md", "retirement").getFirst();
-        try (var runner = new ManualRunner(directory)) {
-            assertThat(runner.runScript(setUp + """
-                    troth resource put org-01:plant --capacity 1MW
-                    troth open org-02:lost --organization org-02 --target 1MW --deadline +30m --window +1h/1h
-                    troth pledge org-02:lost p1 --resource org-01:plant --power 1MW
-                    """ + retirement + """
-                    troth show org-02:lost --organization org-01
-                    troth organization leave org-01 --reason "last member" --wait 1m
-                    """)).contains("ABANDONED");
-        }
-    }
-
-    @Test
     void operationsLoseNoAcknowledgedPledge() throws Exception {
         String setUp = ManualRunner.readBlocks("docs/operations.md", "set-up").getFirst();
         String exports = setUp.lines().findFirst().orElseThrow() + "\n";

@@ -32,6 +32,7 @@ import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -100,6 +101,35 @@ final class RecordedRun {
                 recordFailedDeliveries();
             }
         }
+        copyLogs();
+    }
+
+    /** Adds {@code home:lost}, which east abandons while the home is paused. East then commits the rest of that resource. */
+    void recordRetirement() {
+        putResource("east:held", createResource(100));
+        long deadlineMillis = federation.getTimeMillis() + 1_000;
+        openRound("lost", createRound(60, deadlineMillis));
+        pledge("home:lost", "east:held", createPledge("east:held", 60));
+        federation.pause("home");
+        federation.submit(
+                "east",
+                Command.newBuilder()
+                        .setRetireOrganization(RetireOrganizationRequest.newBuilder()
+                                .setId("home")
+                                .setReason("lost")));
+        federation.resume("home");
+        federation.submit(
+                "east",
+                Command.newBuilder()
+                        .setOpenRound(OpenRoundRequest.newBuilder()
+                                .setName("next")
+                                .setTerms(createRound(40, deadlineMillis))));
+        pledge("east:next", "east:rest", createPledge("east:held", 40));
+        federation.advanceTo(deadlineMillis + 30_000);
+        copyLogs();
+    }
+
+    private void copyLogs() {
         List.of("home", "east", "west").forEach(id -> logs.put(id, new ArrayList<>(federation.getBlocks(id))));
     }
 
