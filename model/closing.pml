@@ -13,6 +13,7 @@
 #include "owner.pml"
 #include "home.pml"
 #include "evaluation.pml"
+#include "retirement.pml"
 
 /* Up to maxTimeoutCount timers expire, at any moment. From then on, the run must complete by messages alone. */
 #define MAY_TIME_OUT (faultsEnabled && timeoutCount < maxTimeoutCount)
@@ -50,8 +51,11 @@ end:
 proctype Link(byte claim) {
 end:
     do
-    :: d_step { nempty(toHome[claim]) -> receiveAtHome(claim) }
-    :: d_step { nempty(toOwner[claim]) -> receiveAtOwner(claim) }
+    :: d_step { nempty(toHome[claim]) -> deliverToHome(claim) }
+    :: d_step { nempty(toOwner[claim]) -> deliverToOwner(claim) }
+    /* Either admin retires the other side, which keeps running. */
+    :: d_step { faultsEnabled && HAS(retirableClaims & ~retiredByOwner, claim) -> retireHome(claim) }
+    :: d_step { faultsEnabled && HAS(retirableClaims & ~retiredByHome, claim) -> retireOwner(claim) }
     :: d_step { IS_WAITING(claim) && MAY_TIME_OUT -> timeoutCount++; expireRequest(claim) }
     :: d_step {
         (claimPledges[claim] & probed & ~overdue) != 0 && !IS_DECIDED(ROUND_OF(claim)) && MAY_TIME_OUT ->
@@ -95,7 +99,7 @@ end:
 proctype Faults() {
 end:
     d_step {
-        (declinable | cancellableRounds | (maxTimeoutCount - timeoutCount)) != 0 && (dueRounds | dueOrganizations) == 0 &&
+        (declinable | cancellableRounds | retirableClaims | (maxTimeoutCount - timeoutCount)) != 0 && (dueRounds | dueOrganizations) == 0 &&
             IS_LINK_IDLE(0) && IS_LINK_IDLE(1) && IS_LINK_IDLE(2) && IS_LINK_IDLE(3) ->
         faultsEnabled = false
     }

@@ -5,7 +5,10 @@ hidden Report received;
 
 inline sendToOwner(claim, kind, first, second, third, flag) {
     assert(nfull(toOwner[claim]));
-    toOwner[claim] ! kind, first, second, third, flag
+    if
+    :: HAS(retiredByHome, claim)
+    :: else -> toOwner[claim] ! kind, first, second, third, flag
+    fi
 }
 
 inline requestEvaluation(round) {

@@ -4,7 +4,10 @@ hidden byte messageKind, firstValue, secondValue, thirdValue, isEarlyRequest, co
 
 inline sendToHome(claim, kind, pledges) {
     assert(nfull(toHome[claim]));
-    toHome[claim] ! kind, pledges, 0, 0, 0, 0, false, false, false
+    if
+    :: HAS(retiredByOwner, claim)
+    :: else -> toHome[claim] ! kind, pledges, 0, 0, 0, 0, false, false, false
+    fi
 }
 
 inline requestPass(claim) {
@@ -26,12 +29,7 @@ inline issueEffects(pledges) {
     issued = issued | effects
 }
 
-inline applyOutcome(claim, committedPledges, deferredPledges) {
-    CHECK(COVERED_GRANT, SHARED_KW(claim, committedPledges) <= GRANTED_KW(claim));
-    grants[claim].declinedKw = MAX(0, grants[claim].declinedKw - SHARED_KW(claim, committedPledges & declined));
-    lowerGrant(claim, SHARED_KW(claim, committedPledges), 0);
-    takenKw[claim] = takenKw[claim] + GRANTED_KW(claim) -
-        sumKw[claimPledges[claim] & ~(sharedPledges | committedPledges | declined | withdrawn)];
+inline endGrant(claim) {
     grants[claim].exists = false;
     grants[claim].isRecallOverdue = false;
     grants[claim].report.isRecallOverdue = false;
@@ -44,7 +42,16 @@ inline applyOutcome(claim, committedPledges, deferredPledges) {
     grants[claim].report.expectedKw = 0;
     grants[claim].report.attainableKw = 0;
     grants[claim].report.isWaiting = false;
-    grants[claim].report.isEarly = false;
+    grants[claim].report.isEarly = false
+}
+
+inline applyOutcome(claim, committedPledges, deferredPledges) {
+    CHECK(COVERED_GRANT, SHARED_KW(claim, committedPledges) <= GRANTED_KW(claim));
+    grants[claim].declinedKw = MAX(0, grants[claim].declinedKw - SHARED_KW(claim, committedPledges & declined));
+    lowerGrant(claim, SHARED_KW(claim, committedPledges), 0);
+    takenKw[claim] = takenKw[claim] + GRANTED_KW(claim) -
+        sumKw[claimPledges[claim] & ~(sharedPledges | committedPledges | declined | withdrawn)];
+    endGrant(claim);
     resolved = resolved | claimPledges[claim];
     issueEffects((committedPledges & ~deferredPledges));
     /* The home reads Applied only while an effect is deferred. */

@@ -2,7 +2,8 @@
 
 mtype = {
     ALL_PROPERTIES, NO_DOUBLE_COUNT, COVERED_GRANT, CONSUMED_DECLINE, SOUND_DECISION, FRESH_DECISION, JUSTIFIED_ABORT,
-    PROMPT_DECISION, SOUND_EFFECT, FRESH_EFFECT, COMPLETE_EFFECTS, NO_DEADLOCK, NO_LIVELOCK, NO_MUTUAL_ABORT
+    PROMPT_DECISION, SOUND_EFFECT, FRESH_EFFECT, COMPLETE_EFFECTS, NO_DEADLOCK, NO_LIVELOCK, NO_MUTUAL_ABORT,
+    FINAL_ABANDONMENT
 };
 
 /* The search for a planted bug checks only the property that must catch it. */
@@ -11,11 +12,11 @@ mtype = {
 /* By claim: the least kW that were not taken since its deadline, and the most granted kW that were declined. */
 byte minFreeKw[CLAIM_COUNT], minTakenKw[CLAIM_COUNT];
 
-hidden byte checkedClaim, checkedRival, checkedRound, checkedSlot, countedKw, slotTakenKw, finalizedCount;
+hidden byte checkedClaim, checkedRival, checkedRound, checkedSlot, countedKw, slotTakenKw, finalizedCount, cancelled;
 
 inline checkCapacity() {
     for (checkedClaim : 0 .. CLAIM_COUNT - 1) {
-        CHECK(COVERED_GRANT, claims[checkedClaim].grantedKw <= grants[checkedClaim].report.grantedKw);
+        CHECK(COVERED_GRANT, claims[checkedClaim].grantedKw <= grants[checkedClaim].report.grantedKw + abandonedGrantKw[checkedClaim]);
         for (checkedSlot : 0 .. SLOT_COUNT - 1) {
             countedKw = 0;
             slotTakenKw = 0;
@@ -55,8 +56,13 @@ inline checkEffects(claim, pledges) {
 
 inline checkFinalState() {
     CHECK(NO_DEADLOCK, resolved == ALL_PLEDGES);
-    CHECK(COMPLETE_EFFECTS, IS_SUBSET(solved[committed & ~declined], issued) &&
-        (ownerLost & ~declined) == (committed & ~declined & ~solved[committed & ~declined]));
+    cancelled = declined;
+    for (checkedClaim : 0 .. CLAIM_COUNT - 1) {
+        cancelled = cancelled | (HAS(retiredByOwner | retiredByHome, checkedClaim) -> claimPledges[checkedClaim] : 0)
+    }
+    CHECK(COMPLETE_EFFECTS, IS_SUBSET(solved[committed & ~cancelled], issued) &&
+        (ownerLost & ~cancelled) == (committed & ~cancelled & ~solved[committed & ~cancelled]));
+    CHECK(FINAL_ABANDONMENT, (abandoned & issued) == 0);
     for (checkedClaim : 0 .. CLAIM_COUNT - 1) { CHECK(CONSUMED_DECLINE, takenKw[checkedClaim] >= minTakenKw[checkedClaim]) }
     finalizedCount = 0;
     for (checkedRound : 0 .. ROUND_COUNT - 1) { finalizedCount = finalizedCount + (phase[checkedRound] == FINALIZED) }

@@ -10,12 +10,12 @@
 hidden byte capacityKw[ORGANIZATION_COUNT], targetKw[ROUND_COUNT], window[ROUND_COUNT];
 hidden byte kw[PLEDGE_COUNT], required[PLEDGE_COUNT], claimPledges[CLAIM_COUNT], roundPledges[ROUND_COUNT];
 hidden byte sharedPledges, declinable, withdrawable, cancellableRounds, earlyRounds, minFinalizedCount;
-hidden byte lockedOrganizations, maxTimeoutCount, maxStaleCount;
+hidden byte lockedOrganizations, maxTimeoutCount, maxStaleCount, retirableClaims;
 
 /* By set of pledges: its kW, and its largest subset whose conditions hold. */
 hidden byte sumKw[SET_COUNT], solved[SET_COUNT];
 
-mtype = { REQUEST, PROBE, OUTCOME, ACTIVATE, NOTICE, WITHDRAWN, REPORT, PROBE_ANSWER, APPLIED, DECLINE };
+mtype = { REQUEST, PROBE, OUTCOME, ACTIVATE, NOTICE, WITHDRAWN, REPORT, PROBE_ANSWER, APPLIED, DECLINE, CLOSE };
 
 typedef Report {
     byte grantedKw, keepKw, expectedKw, attainableKw;
@@ -55,7 +55,10 @@ typedef Grant {
 Grant grants[CLAIM_COUNT];
 /* Firm holds, commitments, and what declined pledges have consumed. */
 byte takenKw[CLAIM_COUNT];
-byte dueOrganizations, withdrawn, declined, resolved, issued, ownerLost;
+byte dueOrganizations, withdrawn, declined, resolved, abandoned, issued, ownerLost;
+
+/* The claims whose owner has retired the home, and the reverse. An abandoned grant becomes part of takenKw. */
+byte retiredByOwner, retiredByHome, abandonedGrantKw[CLAIM_COUNT];
 
 byte timeoutCount, staleCount;
 bool faultsEnabled = true;
