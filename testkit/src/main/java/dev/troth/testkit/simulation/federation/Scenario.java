@@ -31,6 +31,7 @@ public final class Scenario {
     private static final int DELIVERY_PROBE_SEED_INTERVAL = 11;
     private static final int PRUNING_PROBE_SEED_INTERVAL = 23;
     private static final int CONTINGENCY_PROBE_SEED_INTERVAL = 7;
+    private static final int RETIREMENT_PROBE_SEED_INTERVAL = 5;
     private static final int RULES_SEED_INTERVAL = 6;
 
     private final RunContext context;
@@ -187,6 +188,10 @@ public final class Scenario {
             context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
         }
         context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
+        if (context.getSimulation().getSeed() % RETIREMENT_PROBE_SEED_INTERVAL == 0) {
+            new RetirementProbe(context, federation, workload, monitor, LIVENESS_TIMEOUT).run();
+            context.runUntilClear(this::describeUnfinishedWork, LIVENESS_TIMEOUT);
+        }
     }
 
     /** Rounds must finalize for as long as this fault lasts, in any number of organizations. Returns its repair. */

@@ -85,6 +85,12 @@ final class Workload {
         });
     }
 
+    /** Starts again after {@link #stop}. */
+    void resume(Consumer<Duration> onDeadlinePlanned) {
+        stopped = false;
+        start(onDeadlinePlanned);
+    }
+
     /** Cancels the operations that have not begun. */
     void stop() {
         stopped = true;
