@@ -12,7 +12,7 @@ link, a participant or the load generator itself had been slow, and an [earlier 
 | Join the driver's timings with the times in the certified blocks | Chosen. The checker reads every block anyway, a run pays nothing, and it works on 0.1.0's logs |
 | Histograms of each block's stages in every replica | Also chosen, because block times do not show what happens inside a block |
 
-[testing.md](../testtools/README.md#the-trace) defines the stages. The first version counted the `Prepare` that a home sends to itself,
+[the benchmarks' README](../testtools/README.md#the-trace) defines the stages. The first version counted the `Prepare` that a home sends to itself,
 which made early requests look late. The runs during the work still count it in `last_request` and `last_answer`.
 
 ## Set-up

@@ -4,7 +4,7 @@ The targets: with 10 million events of history, a restart serves a write within 
 within 5 s; a replay runs at 500,000 events/s; a 300-pledge round is exported and verified within 1 s.
 
 All runs used one shared 32-core machine, and "load" is its load average. The cluster had 2 organizations of 3 replicas, with
-the history that [testing.md](../testtools/README.md#recovery-time) creates: 10,566,431 events in org-01, and more as the runs went on.
+the history that [the benchmarks' README](../testtools/README.md#recovery-time) creates: 10,566,431 events in org-01, and more as the runs went on.
 
 ## Restart
 
