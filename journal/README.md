@@ -206,5 +206,5 @@
 ## Releases, operations and reviews
 
 [contradictory-documents](contradictory-documents.md), [files-of-another-user](files-of-another-user.md), [first-version](first-version.md),
-[new-user-trial](new-user-trial.md), [operations](operations.md), [review-of-the-fast-core](review-of-the-fast-core.md),
+[new-user-trial](new-user-trial.md), [operations](operations.md), [release-contents](release-contents.md), [review-of-the-fast-core](review-of-the-fast-core.md),
 [review-of-the-fast-node](review-of-the-fast-node.md), [site-recovery](site-recovery.md), [test-tools-archive](test-tools-archive.md), [unreleased-speed-work](unreleased-speed-work.md)

@@ -33,3 +33,14 @@ simulation now damages any replica's archive, and counts the damage as a loss un
 which a disk is lost beside unnoticed damage, so one replica of each organization still gets no scrub.
 
 A scrub reads through the page cache, so it does not see damage on the device under a cached page.
+
+## Behavior in release 0.4.0
+
+A damaged file of the name index, `state/packs-*`, needs no action. Every lookup verifies what it reads, and the running replica
+rebuilds the file.
+
+A damaged or unreadable archive record, which holds up to 64 blocks, needs no action, and neither does a missing segment. The replica
+fetches copies when its start, a read or a scrub finds the damage, and verifies the rest of that segment. Until it has read the copies back
+from the device it serves, but is not ready, also after a restart, and its `wait_reason` names the height. A background scrub starts 10 minutes
+after the replica does, reads at most about 10 MiB/s, and repeats a day after it ends. A scrub also reads the Raft log. If that is damaged,
+the running replica rewrites it. If it has no other copy of a damaged block, it [exits with 75](../docs/operations.md#a-replica-exits), and its next start repairs the log.

@@ -16,3 +16,8 @@ The JVM's own messages, such as that of `ExitOnOutOfMemoryError`, do not pass th
 measured 10 s. Logback's `DuplicateMessageFilter` compares format strings and has no expiry, so it would hide another member's failure.
 
 Tests: `HaltLogTest`, `LogOutputTest` and `TlsNetworkTest.sendsNothingOnceItsReplicaHalts`.
+
+## Behavior in release 0.4.0
+
+Logging never blocks a replica. If the reader of its output stalls, it queues about 4,000 events, drops later ones and logs their count.
+A halt waits at most 2 s for its last line. An identical warning or error appears once a minute.

@@ -64,3 +64,11 @@ A home at version 1 or 2 activates an effect of such a round even if it rests on
 In a version 1 block, the logs of a resource and a participation omit some facts, such as a pledge's window. The first
 block of version 2 therefore logs the state of every resource, and of every unfinished round with its pledges. That block
 takes about 3 µs and 80 bytes for each pledge.
+
+## What a release that is too old says
+
+| What is newer | Message of 0.2.0 and later | Message of 0.1.0 |
+| --- | --- | --- |
+| The federation file | `FILE has rules_version=N, and this release executes ...` | `unknown field rules_version` |
+| The log | `the log has rules_version=N ...` | `the block at height=H has rules_version=2 ...` |
+| The state store | `the stored state has rules_version=N ...` | `the stored checkpoint has no row with key=0x42` |

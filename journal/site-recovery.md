@@ -52,3 +52,13 @@ addresses meanwhile, and the key rotation sends every peer such a message, so th
 - Making only the survivor say that it is not current was not enough: a second survivor, or a restored backup, looks like a running majority.
 
 `declare-disk-intact` for empty disks still asks no peer, because the manual of 0.3.0 describes it. The wait reason now names `recover-site` first.
+
+## What the manual advised before
+
+A backup cannot revive an organization that has lost every disk. Other organizations hold its later certificates, and to
+continue from an earlier block would contradict them. Replicas that were all erased or restored from a backup wait for that
+reason. The backup then remains the record for [audits](../docs/audit.md).
+
+If a majority has lost its data directories, all replicas wait, and say so. Start every current member first. If there is no other,
+declare each of the lost disks intact once the surviving replica has answered it: the organization continues from the most recent
+log that remains, or from an archive that is further, such as a restored backup. Declare the disk with that archive first. This is outside the [fault model](../docs/guarantees.md#fault-model).
