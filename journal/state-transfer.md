@@ -93,6 +93,16 @@ replica of three, and between an upgraded source and a rebuilt one whose feeds d
 Three things had to change with it. The stream index kept stale rows after a restart, so correct replicas differed. A restarted source served its current feeds, so the undo log now covers them.
 And a lazy row read the store under the monitor that the copy needs, which would have deadlocked once reads wait for the copy.
 
+## A wrong copy
+
+A copy that failed its sum made the receiver exit, although the other source was usually right. The obstacle was that a stored pack cannot be deleted. Packs now wait in ordinary rows
+until the sum is verified, which writes each twice. A wrong copy is deleted and made again, without its source. If the copy had changed sources, none is blamed until one fails alone.
+
+Reading that code showed a wrong answer. A row that two sources agreed was absent was then looked up locally, and a scan preferred local rows. So the unverified copy of a third
+source, in a group of four or five, overruled both. A read now takes only the local rows that a later checkpoint has written (`readsNoRowOfTheUnverifiedCopy`).
+
+With no source left the receiver still exits: it has answered requests, so it cannot install another checkpoint.
+
 ## Costs and limits
 
 - A history that is all live state moves about three times the bytes: the state, and then inputs and events, where execution needed only the inputs.

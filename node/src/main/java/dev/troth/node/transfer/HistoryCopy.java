@@ -7,21 +7,29 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.Packs;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the deferred rows and the packs of an installed checkpoint, and verifies them. Confined to one executor. */
+/**
+ * Copies the deferred rows and the packs of an installed checkpoint, and verifies them. After a wrong copy it starts again,
+ * without the source if there was only one. Confined to one executor.
+ */
 final class HistoryCopy {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryCopy.class);
 
+    private final Executor executor;
+    private final SourceSet sources;
     private final ReadThroughStore store;
     private final RemoteSnapshot remote;
     private final StoredSum certified;
     private final ProjectionSum agreed;
-    private final ProjectionSum projections;
-    private final RowDownload download;
-    private final RowSum sum = RowSum.createHistorySum();
+    private final Set<String> usedSourceIds = new TreeSet<>();
+    private ProjectionSum projections;
+    private RowDownload download;
+    private RowSum sum;
     private long copiedBytes;
 
     HistoryCopy(
@@ -31,11 +39,26 @@ final class HistoryCopy {
             ReadThroughStore store,
             StoredSum certified,
             ProjectionSum agreed) {
+        this.executor = executor;
+        this.sources = sources;
         this.store = store;
         this.remote = remote;
         this.certified = certified;
         this.agreed = agreed;
+        restartDownload();
+    }
+
+    /** Call it periodically until the store is complete. */
+    void continueCopy() {
+        remote.requireSource();
+        download.selectSource();
+    }
+
+    private void restartDownload() {
+        usedSourceIds.clear();
+        sum = RowSum.createHistorySum();
         projections = agreed.copyImmediatePart();
+        copiedBytes = 0;
         download = new RowDownload(
                 executor,
                 sources,
@@ -45,15 +68,10 @@ final class HistoryCopy {
                 this::verifyHistory);
     }
 
-    /** Call it periodically until the store is complete. */
-    void continueCopy() {
-        remote.requireSource();
-        download.selectSource();
-    }
-
     private void storePage(List<EncodedRow> page) {
+        usedSourceIds.add(download.getSourceId());
         List<EncodedRow> rows = page.stream()
-                .filter(row -> !Packs.isPacked(row.key()) || !store.hasLocalEntry(row.key()))
+                .filter(row -> !Packs.isPacked(row.key()) || !store.hasCopiedPack(row.key()))
                 .toList();
         for (EncodedRow row : rows) {
             if (Packs.isPacked(row.key()) || StateParts.isHistoryRow(row.key())) {
@@ -67,12 +85,18 @@ final class HistoryCopy {
     }
 
     private void verifyHistory() {
-        if (!certified.sum().hasHistorySum(sum) || !projections.toBytes().equals(agreed.toBytes())) {
-            throw remote.haltReplica("the rows from replica=" + download.getSourceId()
-                    + " do not have the certified digest or the agreed projection sum");
+        if (certified.sum().hasHistorySum(sum) && projections.toBytes().equals(agreed.toBytes())) {
+            store.completeCopy();
+            LOGGER.info("Copied and verified the state's history: height={} bytes={}", certified.height(), copiedBytes);
+            return;
         }
-        store.markComplete();
-        store.deleteMarkers();
-        LOGGER.info("Copied and verified the state's history: height={} bytes={}", certified.height(), copiedBytes);
+        String problem = "the rows from replicas=" + usedSourceIds
+                + " do not have the certified digest or the agreed projection sum";
+        LOGGER.warn("Discarded a copy of the history at height={}: {}", certified.height(), problem);
+        if (usedSourceIds.size() == 1) {
+            sources.rejectSource(download.getSourceId(), problem);
+        }
+        store.discardCopies();
+        restartDownload();
     }
 }

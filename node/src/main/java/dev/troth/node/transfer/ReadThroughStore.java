@@ -1,5 +1,6 @@
 package dev.troth.node.transfer;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
@@ -8,16 +9,21 @@ import dev.troth.core.store.StateSnapshot;
 import dev.troth.core.store.StateStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's store. After an installation of live state, and until its copy of the history is verified, it reads each
- * deferred row that no later checkpoint has written from a {@link RemoteSnapshot}. Such a read blocks. Thread-safe.
+ * deferred row that no later checkpoint has written from a {@link RemoteSnapshot}. Such a read blocks, and never
+ * returns a row of the unverified copy. Thread-safe.
  */
 final class ReadThroughStore implements StateStore {
     /** Exists from the first write of an installation until the history is verified. */
@@ -26,8 +32,14 @@ final class ReadThroughStore implements StateStore {
     /** Precedes the key of a deferred row that a checkpoint has written or deleted since the installation. */
     private static final byte OVERWRITTEN_PREFIX = TransferRanges.FIRST_LOCAL_PREFIX + 1;
 
+    /** Precedes the key of a copied pack until the copy is verified, because a stored pack cannot be deleted. */
+    private static final byte[] STAGED_PACK_PREFIX = {TransferRanges.FIRST_LOCAL_PREFIX, 2};
+
+    private static final byte[] STAGED_PACK_END = {TransferRanges.FIRST_LOCAL_PREFIX, 3};
+
     private static final byte[] NO_BYTES = {};
     private static final int MAX_DELETION_COUNT = 16_384;
+    private static final int MAX_MOVED_PACK_COUNT = 1_024;
 
     private final StateStore local;
     private volatile @Nullable RemoteSnapshot remote;
@@ -58,31 +70,61 @@ final class ReadThroughStore implements StateStore {
 
     /** Stores deferred rows and packs of the installed checkpoint. */
     synchronized void writeCopies(List<EncodedRow> rows) {
-        local.write(rows.stream().filter(row -> isRemote(row.key())).toList());
+        local.write(rows.stream()
+                .filter(row -> isRemote(row.key()))
+                .map(row -> Packs.isPacked(row.key()) ? new EncodedRow(getStagedKey(row.key()), row.value()) : row)
+                .toList());
     }
 
-    /** Returns whether the local store has {@code key}, which is packed. */
-    boolean hasLocalEntry(byte[] key) {
-        return local.get(key) != null;
+    boolean hasCopiedPack(byte[] key) {
+        return local.get(getStagedKey(key)) != null;
     }
 
-    synchronized void markComplete() {
+    /** Deletes what {@link #writeCopies} has stored. */
+    void discardCopies() {
+        deleteRows(STAGED_PACK_PREFIX, STAGED_PACK_END, local::write);
+        TransferRanges.DEFERRED.forEach(range -> deleteRows(range.getStart(), range.getEnd(), this::writeCopies));
+    }
+
+    /** Requires that the copy is verified. Markers that a crash leaves have no effect. */
+    void completeCopy() {
+        storeStagedPacks();
+        markComplete();
+        deleteRows(new byte[] {OVERWRITTEN_PREFIX}, new byte[] {(byte) (OVERWRITTEN_PREFIX + 1)}, local::write);
+    }
+
+    private void storeStagedPacks() {
+        for (byte[] start = STAGED_PACK_PREFIX; ; ) {
+            List<EncodedRow> staged = local.scan(start, STAGED_PACK_END, MAX_MOVED_PACK_COUNT);
+            if (staged.isEmpty()) {
+                return;
+            }
+            List<EncodedRow> batch = new ArrayList<>();
+            for (EncodedRow row : staged) {
+                batch.add(Packs.toRow(Objects.requireNonNull(row.value())));
+                batch.add(new EncodedRow(row.key(), null));
+            }
+            local.write(batch);
+            start = staged.getLast().key();
+        }
+    }
+
+    private synchronized void markComplete() {
         local.write(List.of(new EncodedRow(INCOMPLETE_KEY, null)));
         remote = null;
     }
 
-    /** Call it after {@link #markComplete}. Markers that a crash leaves have no effect. */
-    void deleteMarkers() {
-        byte[] start = {OVERWRITTEN_PREFIX};
-        byte[] end = {(byte) (OVERWRITTEN_PREFIX + 1)};
-        while (true) {
-            List<EncodedRow> rows = local.scan(start, end, MAX_DELETION_COUNT);
-            if (rows.isEmpty()) {
-                return;
+    private void deleteRows(byte[] start, byte[] end, Consumer<List<EncodedRow>> writer) {
+        List<EncodedRow> deletions = new ArrayList<>();
+        local.visitRows(start, end, row -> {
+            deletions.add(new EncodedRow(row.key(), null));
+            if (deletions.size() == MAX_DELETION_COUNT) {
+                writer.accept(List.copyOf(deletions));
+                deletions.clear();
             }
-            local.write(
-                    rows.stream().map(row -> new EncodedRow(row.key(), null)).toList());
-            start = rows.getLast().key();
+        });
+        if (!deletions.isEmpty()) {
+            writer.accept(deletions);
         }
     }
 
@@ -108,9 +150,12 @@ final class ReadThroughStore implements StateStore {
             storeRemoteValues(remoteKeys, remoteValues);
         }
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        Set<ByteString> remoteKeySet = new HashSet<>(remoteKeys);
         for (byte[] key : keys) {
             ByteString value = remoteValues.get(ByteString.copyFrom(key));
-            values.add(value != null ? value.toByteArray() : local.get(key));
+            // A later checkpoint's packs have no markers.
+            boolean mayBeLocal = Packs.isPacked(key) || !remoteKeySet.contains(ByteString.copyFrom(key));
+            values.add(value != null ? value.toByteArray() : mayBeLocal ? local.get(key) : null);
         }
         return values;
     }
@@ -131,7 +176,10 @@ final class ReadThroughStore implements StateStore {
             return local.scan(start, end, limit);
         }
         Set<EncodedRow> rows = new TreeSet<>(EncodedRow.KEY_ORDER);
-        rows.addAll(local.scan(start, end, limit));
+        for (EncodedRow marker : local.scan(getMarkerKey(start), getMarkerKey(end), limit)) {
+            byte[] key = Arrays.copyOfRange(marker.key(), 1, marker.key().length);
+            rows.add(new EncodedRow(key, local.get(key)));
+        }
         rows.addAll(snapshot.scanRows(start, end, limit));
         return isComplete()
                 ? local.scan(start, end, limit)
@@ -220,6 +268,10 @@ final class ReadThroughStore implements StateStore {
 
     private boolean isRemote(byte[] key) {
         return Packs.isPacked(key) || (TransferRanges.isDeferred(key) && local.get(getMarkerKey(key)) == null);
+    }
+
+    private static byte[] getStagedKey(byte[] key) {
+        return Bytes.concat(STAGED_PACK_PREFIX, key);
     }
 
     private static byte[] getMarkerKey(byte[] key) {

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocking reads of a checkpoint that other replicas retain. A read needs equal answers from two sources: otherwise one
@@ -25,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * is verified. Thread-safe.
  */
 final class RemoteSnapshot {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RemoteSnapshot.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int POLLS_BEFORE_WARNING = 20;
+    private static final int POLLS_PER_WARNING = 600;
     private static final long MAX_CACHED_BYTES = 16 << 20;
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
     private static final int MAX_KEYS_PER_QUERY = 256;
@@ -96,19 +101,15 @@ final class RemoteSnapshot {
         return rows;
     }
 
-    /** Halts the replica, whose next start discards the incomplete store, and returns the cause. */
-    RecoverableCorruptionException haltReplica(String reason) {
-        var failure = new RecoverableCorruptionException(
-                "cannot copy the history of the checkpoint at height=" + sources.getHeight() + ": " + reason
-                        + "; the next start begins the state transfer again",
-                null);
-        environment.halt(failure);
-        return failure;
-    }
-
+    /** Halts the replica if no source is left. Its next start discards the incomplete store. */
     void requireSource() {
         if (sources.isExhausted()) {
-            throw haltReplica("every source has lost that checkpoint, or is silent while another replica is connected");
+            var failure = new RecoverableCorruptionException(
+                    "cannot copy the history of the checkpoint at height=" + sources.getHeight() + ": "
+                            + sources.describeExhaustion() + "; the next start begins the state transfer again",
+                    null);
+            environment.halt(failure);
+            throw failure;
         }
     }
 
@@ -125,7 +126,18 @@ final class RemoteSnapshot {
                 }
             });
         }
-        while (!environment.waitForCompletion(agreed, POLL_INTERVAL) && !isCopyVerified.getAsBoolean()) {
+        for (int pollCount = 1;
+                !environment.waitForCompletion(agreed, POLL_INTERVAL) && !isCopyVerified.getAsBoolean();
+                pollCount++) {
+            if (pollCount % POLLS_PER_WARNING == POLLS_BEFORE_WARNING) {
+                LOGGER.warn(
+                        "A read waits for two equal answers, or for the end of the history's copy: height={} replicas={}"
+                                + " answers={} different_answers={}",
+                        sources.getHeight(),
+                        sources.listIds(),
+                        answers.size(),
+                        answers.elementSet().size());
+            }
             requireSource();
             sources.repeatRequests();
         }

@@ -3,6 +3,7 @@ package dev.troth.node.transfer;
 import dev.troth.proto.StateQuery;
 import dev.troth.proto.StateResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class SourceSet {
     private final Supplier<List<String>> connectedIds;
     private final long height;
     private final Map<String, Source> sourcesById = new LinkedHashMap<>();
+    private final List<String> rejections = new ArrayList<>();
     private long renewedNanos;
 
     /** Counts renewal intervals and not time, which also passes while this process is paused. */
@@ -81,6 +83,17 @@ final class SourceSet {
 
     synchronized void removeSource(String sourceId) {
         sourcesById.remove(sourceId);
+    }
+
+    /** Removes a source that has sent wrong rows. */
+    synchronized void rejectSource(String sourceId, String problem) {
+        removeSource(sourceId);
+        rejections.add(problem);
+    }
+
+    synchronized String describeExhaustion() {
+        return (rejections.isEmpty() ? "every" : String.join("; ", rejections) + "; every other")
+                + " source has lost that checkpoint, or is silent while another replica is connected";
     }
 
     synchronized void recordResponse(String sourceId) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.EncodedRow;
+import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.hash.Hashes;
@@ -32,8 +33,10 @@ import dev.troth.proto.TransferTraffic;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +59,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     private long transferredBytes;
     private long transferredBlockBytes;
     private SimulatedMachine lastScannedMachine;
+    private SimulatedReplica silentSource;
 
     @Override
     List<LogOptions> selectLogOptions(List<LogOptions> candidates) {
@@ -449,6 +453,77 @@ class StateTransferTest extends ArchiveDamageScenario {
                 .hasMessageContaining("do not have the certified digest");
     }
 
+    /** The wrong row is a retired round, a chunk of the effect feed, or a pack. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void copiesFromTheOtherSourceIfTheFirstCopyIsWrong(int rowIndex) {
+        byte[] name = Table.PLEDGE_NAME.getKey("invented");
+        EncodedRow row = List.of(
+                        Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented"),
+                        new EncodedRow(new byte[] {0x62}, new byte[1]),
+                        Packs.toRow(Packs.prependKey(name, new byte[0])))
+                .get(rowIndex);
+        writeRow(sources.getLast(), row);
+        // The copy leaves the first source after 10 s of silence, before it has sent anything.
+        receiver.setInstallationListener(() -> silentSource = sources.getFirst());
+        installWithoutHistory();
+        simulation.runFor(ofSeconds(15));
+        silentSource = null;
+        acknowledgeEffect();
+        appendCheckpoint();
+        assertThat(lastScannedMachine).isEqualTo(sources.getLast().getMachine());
+
+        assertCopyCompletesWithoutRestart();
+
+        assertThat(lastScannedMachine).isEqualTo(sources.getFirst().getMachine());
+        assertThat(receiver.getStateReader().get(row.key())).isNull();
+        assertThat(countLocalRows(receiver)).isZero();
+        assertReceiverKeepsNamesUnique();
+    }
+
+    /** In a group of five, the other sources would outvote the one that sends the copy. */
+    @Test
+    void readsNoRowOfTheUnverifiedCopy() {
+        EncodedRow round = Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
+        EncodedRow chunk = new EncodedRow(new byte[] {0x62}, new byte[1]);
+        sources.forEach(source -> List.of(round, chunk).forEach(row -> writeRow(source, row)));
+        installWithoutHistory();
+        appendCheckpoint();
+        // Only the copy keeps the wrong rows, because a restarted source serves its store.
+        for (SimulatedReplica source : sources) {
+            StateStore store = (StateStore) source.getStateReader();
+            store.write(List.of(new EncodedRow(round.key(), null), new EncodedRow(chunk.key(), null)));
+            store.sync();
+        }
+        restartSources();
+        context.schedule(ofSeconds(5), () -> dropsPackRequests = false);
+
+        assertThat(receiver.getStateReader().get(round.key())).isNull();
+        assertThat(receiver.getStateReader()
+                        .scan(chunk.key(), new byte[] {0x63}, 1)
+                        .getFirst()
+                        .key())
+                .isNotEqualTo(chunk.key());
+    }
+
+    @Test
+    @Tag("known-issue")
+    void exitsIfEverySourceLosesTheCheckpoint() {
+        installWithoutHistory();
+        IntStream.range(0, 3).forEach(_ -> appendCheckpoint());
+
+        assertThatThrownBy(() -> {
+                    for (SimulatedReplica source : sources) {
+                        Runnable restart = source.beginOutage(SimulatedMachine::crash);
+                        source.getMachine().getStorage().eraseStateStore();
+                        restart.run();
+                        simulation.runFor(ofSeconds(5));
+                    }
+                })
+                .rootCause()
+                .hasMessageContaining("every source has lost that checkpoint");
+    }
+
     @Test
     void waitsForTheVerifiedCopyIfItsSourcesDisagreeOnARow() {
         writeRow(
@@ -529,7 +604,8 @@ class StateTransferTest extends ArchiveDamageScenario {
                 "the replica has every block",
                 () -> receiver.getStatus().getDamagedBlockCount() == 0,
                 ofMillis(3 * archiveBytes * Byte.SIZE * 1_000 / bitsPerSecond + 30 * roundTripMillis));
-        assertCopyCompletes();
+        // The network's jitter adds up to four times the delay to the last report.
+        assertCopyCompletes(ofSeconds(1).plusMillis(4 * roundTripMillis));
     }
 
     @Test
@@ -652,6 +728,10 @@ class StateTransferTest extends ArchiveDamageScenario {
     }
 
     private void assertCopyCompletes() {
+        assertCopyCompletes(ofSeconds(1));
+    }
+
+    private void assertCopyCompletes(Duration reportTimeout) {
         dropsPackRequests = false;
         dropsRepairRequests = false;
         dropsRaftMessages = false;
@@ -669,7 +749,7 @@ class StateTransferTest extends ArchiveDamageScenario {
         simulation.runUntil(
                 "every copy is complete",
                 () -> sources.getFirst().getStatus().getCompleteCopyCount() == 3,
-                ofSeconds(1));
+                reportTimeout);
     }
 
     private long countInstallations() {
@@ -699,7 +779,10 @@ class StateTransferTest extends ArchiveDamageScenario {
             StateQuery query = Protobufs.parseTrusted(StateTraffic.parser(), frame.substring(1), "frame")
                     .getRequest()
                     .getQuery();
-            if (query.hasScan()) {
+            if (silentSource != null && target.equals(silentSource.getMachine())) {
+                return true;
+            }
+            if (query.getScan().getLimit() == Integer.MAX_VALUE) {
                 lastScannedMachine = target;
             }
             return (dropsPackRequests && query.hasFirstPackNumber())
