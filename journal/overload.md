@@ -43,7 +43,10 @@ of 3 on 3 cores and the generator on those and one more, one run each:
 | **1,024, divided among busy connections** | 7,996 | 11,003 |
 
 The capacity was still rising with compilation, so the second row shows only that the collapse is gone. Stalled pledges add streams, or one silent home would block its connection.
-A burst for such a home still delays that connection's other calls by 1 to 2 s for each share of streams. That case, and the peak unary rate on many cores, were not measured.
+The peak unary rate on many cores was not measured.
+
+Counting stalled pledges once a second was too slow. With a stopped home, a pledge to another home waited 1,994 ms behind a burst of 2,000 on its connection, and 4,346 ms behind 6,000.
+The replica cannot see the client's queue, but it can see that a busy connection has had no answer for 250 ms, which an overloaded one rarely does. The limit then grows fourfold every 125 ms.
 
 ## Not built
 

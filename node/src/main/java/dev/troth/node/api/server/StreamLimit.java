@@ -9,6 +9,8 @@ import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +29,16 @@ final class StreamLimit extends Http2ConnectionAdapter {
     /** The granularity of the limit, half of the smallest share, and the open pledges that make a connection busy. */
     private static final int STEP_STREAM_COUNT = 128;
 
-    /** A pledge that stays open for a whole interval is stalled. */
-    private static final Duration BUSY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(125);
+
+    /** A pledge that stays open for this many checks is stalled, and a connection stays busy for as many. */
+    private static final int STALL_CHECK_COUNT = 8;
+
+    /** If no pledge has ended for this many checks, all are stalled, and the client may have queued more in front of other calls. */
+    private static final int SILENT_CHECK_COUNT = 2;
+
+    /** The streams for each stalled pledge of such a connection. */
+    private static final int SILENT_GROWTH_FACTOR = 4;
 
     private static final AttributeKey<StreamLimit> KEY = AttributeKey.valueOf(StreamLimit.class.getName());
 
@@ -37,9 +47,14 @@ final class StreamLimit extends Http2ConnectionAdapter {
     private final Set<StreamLimit> busyConnections;
     private final Set<Integer> otherStreamIds = new HashSet<>();
     private final Set<Integer> pledgeStreamIds = new HashSet<>();
-    private int lastCheckedStreamId;
+    /** The last stream at each recent check, oldest first. */
+    private final Deque<Integer> checkedStreamIds = new ArrayDeque<>();
+
+    private int lastStalledStreamId;
     private int stalledCount;
-    private boolean recentlyBusy;
+    private int checksSinceAnswer;
+    private int checksSinceBusy;
+    private boolean isSilent;
     private int peakOtherCount;
     private int limit = PLEDGE_STREAM_COUNT;
 
@@ -68,7 +83,9 @@ final class StreamLimit extends Http2ConnectionAdapter {
     @Override
     public void onStreamClosed(Http2Stream stream) {
         otherStreamIds.remove(stream.id());
-        pledgeStreamIds.remove(stream.id());
+        if (pledgeStreamIds.remove(stream.id())) {
+            checksSinceAnswer = 0;
+        }
     }
 
     private static boolean isPledge(@Nullable String path) {
@@ -81,32 +98,50 @@ final class StreamLimit extends Http2ConnectionAdapter {
             peakOtherCount = Math.max(peakOtherCount, otherStreamIds.size());
         } else {
             pledgeStreamIds.add(streamId);
-            recentlyBusy |= pledgeStreamIds.size() >= STEP_STREAM_COUNT;
-            if (recentlyBusy && busyConnections.add(this)) {
-                checkBusy();
+            if (pledgeStreamIds.size() >= STEP_STREAM_COUNT) {
+                checksSinceBusy = 0;
+                if (busyConnections.add(this)) {
+                    checksSinceAnswer = 0;
+                    checkBusy();
+                }
             }
         }
         sendLimit();
     }
 
     private void checkBusy() {
-        stalledCount = (int)
-                pledgeStreamIds.stream().filter(id -> id <= lastCheckedStreamId).count();
-        lastCheckedStreamId = handler.connection().remote().lastStreamCreated();
-        if (recentlyBusy || pledgeStreamIds.size() >= STEP_STREAM_COUNT) {
-            recentlyBusy = false;
-            var _ = context.executor().schedule(this::checkBusy, BUSY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        countStalledPledges();
+        checksSinceBusy = pledgeStreamIds.size() >= STEP_STREAM_COUNT ? 0 : checksSinceBusy + 1;
+        if (checksSinceBusy < STALL_CHECK_COUNT) {
+            var _ = context.executor().schedule(this::checkBusy, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         } else {
             busyConnections.remove(this);
+            checkedStreamIds.clear();
+            stalledCount = 0;
         }
         sendLimit();
+    }
+
+    /** The pledges that a silent connection has sent stay stalled when it gets an answer, so that it keeps free streams. */
+    private void countStalledPledges() {
+        checkedStreamIds.addLast(handler.connection().remote().lastStreamCreated());
+        if (checkedStreamIds.size() > STALL_CHECK_COUNT) {
+            lastStalledStreamId = Math.max(lastStalledStreamId, checkedStreamIds.removeFirst());
+        }
+        boolean wasSilent = isSilent;
+        isSilent = checksSinceAnswer++ >= SILENT_CHECK_COUNT;
+        if (isSilent || wasSilent) {
+            lastStalledStreamId = checkedStreamIds.getLast();
+        }
+        stalledCount = (int)
+                pledgeStreamIds.stream().filter(id -> id <= lastStalledStreamId).count();
     }
 
     /** A lower limit applies once the client has acknowledged it, so it refuses no stream. */
     private void sendLimit() {
         int shareCount = busyConnections.contains(this) ? Math.max(1, busyConnections.size()) : 1;
         int stepCount = Math.max(2, Math.ceilDiv(PLEDGE_STREAM_COUNT / STEP_STREAM_COUNT, shareCount))
-                + (peakOtherCount + stalledCount) / STEP_STREAM_COUNT;
+                + (peakOtherCount + stalledCount * (isSilent ? SILENT_GROWTH_FACTOR : 1)) / STEP_STREAM_COUNT;
         int newLimit = Math.min(MAX_STREAM_COUNT, stepCount * STEP_STREAM_COUNT);
         if (newLimit != limit && context.channel().isActive()) {
             limit = newLimit;
