@@ -49,7 +49,25 @@ The share is now the sum of the real charges (`SubjectShareTest`).
 | A round of 100,000 pledges, deadline-to-effect, ms | 432 | 960 |
 | The slowest other pledge meanwhile, ms | 410 | 752 |
 
-The full size has not run. The new charges come from the objects' fields, and were not compared with a measured heap. By them, the full size needs `pledge_memory_gib` 3.
+The full size has not run. By the charges, the full size needs `pledge_memory_gib` 3.
+
+## The charges and the heap
+
+The charges first came from the objects' fields. `HeapChargeTest` now compares them with the heap that a state machine retains, as the difference between two fleet sizes. All names differ and have 64 characters, and the windows have gaps.
+
+| Fleet | Heap divided by charge |
+| --- | --- |
+| Idle resources, and after one pruned commitment | 0.73, 0.93 |
+| Deleted resources | 0.85 |
+| 96 or 511 committed windows, with one to four rounds each | 0.81 to 0.88 |
+| Live firm or shared pledges | 0.32 to 0.71 |
+| One energy budget that has been used | 1.11. The first budget now costs 512 bytes more |
+| Without compressed references, as with ZGC or from 32 GiB | 5 to 30% more. Such a heap now counts as three quarters of its size |
+
+Tables that never shrink, such as `PledgeLinks`, keep 45 to 65 bytes for each pledge of the highest peak since the start. That is uncharged, and under a fifth of the limit on pledges.
+
+`bench fleet --devices 80000 --committed 15000 --heap 512m --pledge-memory-gib 1` ran until its pledges were late, after 1.14 million commitments and about 325 of the 362 MB that this heap allows.
+No replica ran out of memory, but with 330 MiB live each had 11 to 13 full collections of 0.4 to 0.9 s. A heap that the charges nearly fill is safe and slow.
 
 ## Postponed holds are unfinished
 

@@ -11,6 +11,7 @@ import dev.troth.node.process.DiskMetrics;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
+import dev.troth.node.runtime.JvmHeap;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.Release;
 import dev.troth.node.store.RocksStateStore;
@@ -78,8 +79,7 @@ public final class Node {
                         files::readSigningKeys,
                         config.getAdminToken(),
                         Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())))
-                .withPledgeMemory(
-                        config.getPledgeMemoryGib(), Runtime.getRuntime().maxMemory())
+                .withPledgeMemory(config.getPledgeMemoryGib(), JvmHeap.getEffectiveBytes())
                 .withMaxRules(files.getMaxRules());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());

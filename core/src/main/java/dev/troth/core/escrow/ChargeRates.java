@@ -9,14 +9,20 @@ import dev.troth.proto.ResourceTerms;
  * journal/device-fleets.md.
  *
  * @param agentBytes also for each subject that has pledged a resource, if it has more of those than agents
+ * @param budgetLayerBytes for the terms, and for a separate ceiling, if they have an energy budget
  * @param holdingsBytes for a resource that has any window
  * @param compactWindowBytes for a window with firm pledges or commitments, if {@link Holdings#isCompact}
  * @param chargesNamedRounds whether the {@link NamedRounds} are charged apart from the windows
  */
 record ChargeRates(
-        long resourceBytes, long agentBytes, int holdingsBytes, int compactWindowBytes, boolean chargesNamedRounds) {
-    static final ChargeRates UNIFORM = new ChargeRates(1_664, 768, 1_024, 1_024, /* chargesNamedRounds= */ false);
-    static final ChargeRates COMPACT = new ChargeRates(1_024, 512, 256, 176, /* chargesNamedRounds= */ true);
+        long resourceBytes,
+        long agentBytes,
+        long budgetLayerBytes,
+        int holdingsBytes,
+        int compactWindowBytes,
+        boolean chargesNamedRounds) {
+    static final ChargeRates UNIFORM = new ChargeRates(1_664, 768, 0, 1_024, 1_024, /* chargesNamedRounds= */ false);
+    static final ChargeRates COMPACT = new ChargeRates(1_024, 512, 512, 256, 176, /* chargesNamedRounds= */ true);
 
     static final long STEP_BYTES = 320;
     static final long BUDGET_BYTES = 384;
@@ -47,7 +53,9 @@ record ChargeRates(
                 : holdingsBytes + compactWindowBytes * compactCount + WINDOW_BYTES * (windowCount - compactCount);
     }
 
-    private static long estimateLimitBytes(ResourceTerms terms) {
-        return STEP_BYTES * terms.getScheduleCount() + BUDGET_BYTES * terms.getEnergyBudgetsCount();
+    private long estimateLimitBytes(ResourceTerms terms) {
+        return STEP_BYTES * terms.getScheduleCount()
+                + BUDGET_BYTES * terms.getEnergyBudgetsCount()
+                + (terms.getEnergyBudgetsCount() > 0 ? budgetLayerBytes : 0);
     }
 }

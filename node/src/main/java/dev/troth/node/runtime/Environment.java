@@ -25,7 +25,7 @@ public interface Environment {
     RandomGenerator getRandom();
 
     default long getMaxHeapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return JvmHeap.getEffectiveBytes();
     }
 
     /** Creates an executor. A task that throws halts the replica. */
