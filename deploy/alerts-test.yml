@@ -188,3 +188,17 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: The disk of a will be full within 14 days}
+
+  - name: a history store's error alerts for 15 minutes
+    interval: 5m
+    input_series:
+      - {series: 'troth_history_store_errors_total{instance="a"}', values: 0 0 1x6}
+    alert_rule_test:
+      - alertname: TrothHistoryStoreErrors
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: A history store of a fails, or has returned a wrong copy
+              description: The replica's log and troth replica scrub give the cause.
+      - {alertname: TrothHistoryStoreErrors, eval_time: 30m, exp_alerts: []}

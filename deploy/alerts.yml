@@ -162,6 +162,13 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
           description: "A replica halts when its disk is full, and the disks of a group fill at the same rate."
 
+      - alert: TrothHistoryStoreErrors
+        expr: increase(troth_history_store_errors_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A history store of {{ $labels.instance }} fails, or has returned a wrong copy"
+          description: "The replica's log and troth replica scrub give the cause."
+
       - alert: TrothDiskFilling
         expr: predict_linear(troth_disk_free_bytes[6h], 14 * 86400) < 0
         for: 6h

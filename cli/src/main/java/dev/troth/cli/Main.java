@@ -35,6 +35,7 @@ import dev.troth.client.UnimplementedMethodException;
 import dev.troth.client.UnknownResultException;
 import dev.troth.core.rules.UnsupportedRulesException;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.store.StoreException;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaAddress;
 import dev.troth.protocol.ApiException;
@@ -202,6 +203,7 @@ public final class Main {
                 return e.getError().getRetryable() ? ExitStatus.UNKNOWN_RESULT : ExitStatus.FAILURE;
             }
             case DeploymentException _,
+                    StoreException _,
                     UnsupportedRulesException _,
                     VerificationException _,
                     TypeConversionException _,

@@ -7,6 +7,8 @@ import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.DeploymentException;
 import dev.troth.node.deployment.ReplicaFiles;
 import dev.troth.node.health.LeaderDrain;
+import dev.troth.node.objectstore.HistoryStoreMetrics;
+import dev.troth.node.objectstore.HistoryStores;
 import dev.troth.node.process.DiskMetrics;
 import dev.troth.node.process.ProcessEnvironment;
 import dev.troth.node.replica.Replica;
@@ -83,6 +85,8 @@ public final class Node {
                 .withMaxRules(files.getMaxRules());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
+        environment.setOffloadSettings(new HistoryStores(configFile, config)
+                .openStores(files.getFederation(), environment::waitForCompletion));
         environment.lockMembershipRecord(files.getMembershipLockFile());
         files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();
@@ -107,7 +111,9 @@ public final class Node {
                 loaded.replica().getStageTimer(),
                 List.of(
                         new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
-                        new DiskMetrics(files.getDataDirectory())),
+                        new DiskMetrics(files.getDataDirectory()),
+                        new HistoryStoreMetrics(
+                                environment.getOffloadSettings(), loaded.replica()::getOffloadedSegmentCount)),
                 identity,
                 config.getApiListenAddress())) {
             LOGGER.info(

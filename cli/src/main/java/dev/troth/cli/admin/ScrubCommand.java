@@ -71,6 +71,7 @@ final class ScrubCommand extends ClientCommand {
         return statuses.stream()
                 .map(ReplicaStatus::getArchive)
                 .map(archive -> archive.getScrubbedHeight()
+                        + archive.getScrubbedStoreBytes()
                         + Math.min(archive.getDurableHeight(), requiredHeight)
                         - archive.getDamagedBlockCount())
                 .toList();
@@ -81,6 +82,8 @@ final class ScrubCommand extends ClientCommand {
         ArchiveStatus archive = status.getArchive();
         if (!status.getReady()) {
             return status.getWaitReason();
+        } else if (!archive.getStoreError().isEmpty()) {
+            return archive.getStoreError();
         } else if (archive.getDamagedBlockCount() > 0) {
             return "its archive has damaged blocks";
         } else if (!archive.getScrubComplete()) {

@@ -7,7 +7,11 @@ import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.deployment.ArchiveBackup;
 import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ConfigFiles;
+import dev.troth.node.deployment.ReplicaFiles;
+import dev.troth.node.objectstore.HistoryStores;
+import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -53,8 +57,25 @@ final class AuditFiles {
         }
     }
 
-    /** A read-only archive holds no open file, so it needs no closing. */
-    static BlockArchive openArchive(Path directory) {
+    /**
+     * Opens an archive by its directory, or together with its history stores by its replica's {@code node.json}. A read-only
+     * archive holds no open file, so it needs no closing.
+     */
+    static BlockArchive openArchive(Path path) {
+        if (!Files.isRegularFile(path) || !path.toString().endsWith(".json")) {
+            return openDirectory(path);
+        }
+        var files = new ReplicaFiles(path);
+        BlockArchive archive = openDirectory(files.getDataDirectory().resolve(BlockArchive.DIRECTORY_NAME));
+        OffloadSettings offload = new HistoryStores(path, files.getConfig())
+                .openStores(files.getFederation(), HistoryStores::waitForCall);
+        if (offload != null) {
+            archive.setStore(offload.store());
+        }
+        return archive;
+    }
+
+    private static BlockArchive openDirectory(Path directory) {
         try {
             return ArchiveBackup.openCompleteArchive(directory, () -> openNonEmptyArchive(directory));
         } catch (CorruptBlockException e) {
@@ -72,12 +93,19 @@ final class AuditFiles {
         return archive;
     }
 
-    /** Returns the directory of the longest archive that the organization has on this host. */
+    /** Returns the longest archive that the organization has on this host, as a path for {@link #openArchive}. */
     static Optional<Path> findArchive(ClusterOrganization organization) {
         return organization.replicas().stream()
-                .map(replica -> replica.getDataDirectory().resolve(BlockArchive.DIRECTORY_NAME))
-                .filter(Files::isDirectory)
-                .max(Comparator.comparingLong(directory -> BlockArchive.openReadOnly(LocalDisk.openReadOnly(directory))
-                        .getHeight()));
+                .filter(replica -> Files.isDirectory(getArchiveDirectory(replica)))
+                .max(Comparator.comparingLong(
+                        replica -> BlockArchive.openReadOnly(LocalDisk.openReadOnly(getArchiveDirectory(replica)))
+                                .getHeight()))
+                .map(replica -> replica.getDirectory().readConfig().hasHistoryStorage()
+                        ? replica.getDirectory().getConfigFile()
+                        : getArchiveDirectory(replica));
+    }
+
+    private static Path getArchiveDirectory(ClusterReplica replica) {
+        return replica.getDataDirectory().resolve(BlockArchive.DIRECTORY_NAME);
     }
 }

@@ -32,7 +32,8 @@ abstract class ReplayingCommand extends VerifyingCommand {
     @Option(
             names = "--archive",
             paramLabel = "DIRECTORY",
-            description = "A replica's archive; repeatable. Default: each organization's longest one under --dir.")
+            description =
+                    "A replica's archive, or its node.json; repeatable. Default: each organization's longest one under --dir.")
     List<Path> archiveDirectories = new ArrayList<>();
 
     @Option(

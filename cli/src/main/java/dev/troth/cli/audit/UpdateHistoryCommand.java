@@ -22,7 +22,7 @@ final class UpdateHistoryCommand extends VerifyingCommand {
             names = "--archive",
             paramLabel = "DIRECTORY",
             required = true,
-            description = "The archive of a backup or of a replica.")
+            description = "The archive of a backup or of a replica, or the replica's node.json.")
     Path archiveDirectory = Path.of("");
 
     @Mixin

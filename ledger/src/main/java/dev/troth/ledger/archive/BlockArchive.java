@@ -1,17 +1,21 @@
 package dev.troth.ledger.archive;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.store.MirroredStore;
+import dev.troth.ledger.store.StoreException;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.SegmentManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment is synced before its successor is created, so only the last one can have a torn tail, and opening scans
  * no other. Whatever is not known to be synced, and every repair, counts only once it has been read from the device.
+ *
+ * <p>A full segment can be offloaded to object stores ({@link SegmentAdoption}). Of this class, only {@link #read} calls them.
  */
 public final class BlockArchive implements AutoCloseable {
     /** The archive's subdirectory of a replica's data directory. */
@@ -30,7 +36,8 @@ public final class BlockArchive implements AutoCloseable {
     /** Blocks share a record until it has this many bytes, uncompressed. Reading one block decompresses all of them. */
     public static final int FULL_RECORD_SIZE = 32 << 10;
 
-    private static final int BLOCKS_PER_SEGMENT = 16_384;
+    public static final int BLOCKS_PER_SEGMENT = 16_384;
+
     private static final int COPY_BUFFER_SIZE = 1 << 20;
 
     private final Disk disk;
@@ -40,6 +47,9 @@ public final class BlockArchive implements AutoCloseable {
     private final DamagedHeights damage;
     private final DamageMarkers markers;
     private final SkipMarker skipMarker;
+    private final OffloadedSegments offloaded;
+    private final boolean writable;
+    private volatile @Nullable MirroredStore store;
 
     /** Guards {@code tailFile} against being closed during a sync. Taken after the monitor of this object. */
     private final Object syncLock = new Object();
@@ -60,9 +70,15 @@ public final class BlockArchive implements AutoCloseable {
         damage = new DamagedHeights(blocksPerSegment);
         markers = new DamageMarkers(disk, blocksPerSegment);
         skipMarker = new SkipMarker(disk, fileNames);
-        Segment tail = Segment.fromHeight(1, blocksPerSegment);
+        offloaded = new OffloadedSegments(disk, blocksPerSegment, fileNames);
+        this.writable = writable;
+        height = offloaded.getLastHeight();
+        Segment tail = Segment.fromHeight(height + 1, blocksPerSegment);
         for (String name : fileNames) {
-            tail = Objects.requireNonNullElse(Segment.fromLogName(name, blocksPerSegment), tail);
+            Segment segment = Segment.fromLogName(name, blocksPerSegment);
+            if (segment != null && segment.firstHeight() > tail.firstHeight()) {
+                tail = segment;
+            }
         }
         tailIndex = new SegmentIndex(tail, List.of());
         if (files.hasLog(tail)) {
@@ -84,7 +100,12 @@ public final class BlockArchive implements AutoCloseable {
 
     /** Opens the archive for its one writer, and truncates a torn tail. */
     public static BlockArchive open(Disk disk) {
-        return new BlockArchive(disk, BLOCKS_PER_SEGMENT, true);
+        return open(disk, BLOCKS_PER_SEGMENT);
+    }
+
+    /** Only a simulation passes another value than {@link #BLOCKS_PER_SEGMENT}. */
+    public static BlockArchive open(Disk disk, int blocksPerSegment) {
+        return new BlockArchive(disk, blocksPerSegment, true);
     }
 
     /** Opens the blocks that are complete now, and changes no file. It is safe beside a running writer. */
@@ -176,9 +197,66 @@ public final class BlockArchive implements AutoCloseable {
         }
     }
 
-    /** Returns the block at {@code blockHeight}, or throws {@link CorruptBlockException}. */
+    /** Makes {@link #read} fetch the offloaded blocks from {@code store}. */
+    public void setStore(MirroredStore store) {
+        this.store = store;
+    }
+
+    public int getBlocksPerSegment() {
+        return blocksPerSegment;
+    }
+
+    public int getOffloadedSegmentCount() {
+        return offloaded.getSegmentCount();
+    }
+
+    /** Performs no I/O. */
+    public boolean isOffloaded(long blockHeight) {
+        return blockHeight >= 1 && offloaded.containsSegment(Segment.fromHeight(blockHeight, blocksPerSegment));
+    }
+
+    /**
+     * Returns the block at {@code blockHeight}. Throws {@link CorruptBlockException} for local damage, and
+     * {@link StoreException} if the block is offloaded and no store returns it.
+     */
     public ArchivedBlock read(long blockHeight) {
+        ArchivedBlock block = readLocal(blockHeight);
+        if (block != null) {
+            return block;
+        }
+        MirroredStore currentStore = store;
+        try {
+            if (currentStore == null) {
+                throw new StoreException(
+                        "no history_storage is configured; an offline command takes the replica's node.json as its archive");
+            }
+            return offloaded.readStoredBlock(currentStore, getSegment(blockHeight), blockHeight);
+        } catch (StoreException e) {
+            throw new StoreException(
+                    "the block at height=" + blockHeight + " is in the history stores: " + e.getMessage(), e);
+        }
+    }
+
+    /** As {@link #read}, but returns null instead of calling a store. */
+    public @Nullable ArchivedBlock readLocal(long blockHeight) {
         Segment segment = getSegment(blockHeight);
+        if (!offloaded.containsSegment(segment)) {
+            try {
+                return readFromLog(segment, blockHeight);
+            } catch (CorruptBlockException | UncheckedIOException e) {
+                // The writer may have offloaded the segment since.
+                if (!writable) {
+                    offloaded.addManifestNames(disk.listFiles());
+                }
+                if (!offloaded.containsSegment(segment)) {
+                    throw e;
+                }
+            }
+        }
+        return offloaded.findRetainedBlock(segment, blockHeight);
+    }
+
+    private ArchivedBlock readFromLog(Segment segment, long blockHeight) {
         ArchivedBlock block = null;
         if (files.hasLog(segment)) {
             // A handle of its own keeps an interrupted reader from closing the writer's channel.
@@ -205,6 +283,12 @@ public final class BlockArchive implements AutoCloseable {
         for (int start = 0; start < blocks.size(); ) {
             Segment segment = getSegment(firstHeight + start);
             int end = Math.clamp(segment.getLastHeight() - firstHeight + 1, start, blocks.size());
+            if (offloaded.containsSegment(segment)) {
+                // A reader or another replica can report a block just as its segment is offloaded.
+                damage.markIntact(firstHeight + start, firstHeight + end - 1);
+                start = end;
+                continue;
+            }
             storeMarkerIfMissing(segment);
             List<RecordHeader> headers = writeRepairs(segment, firstHeight + start, blocks.subList(start, end));
             try (DiskFile file = disk.openUncached(segment.getLogName())) {
@@ -228,6 +312,10 @@ public final class BlockArchive implements AutoCloseable {
     public synchronized long verifyBlocks(HeightRange range, long maxBytes) {
         Segment segment = getSegment(range.firstHeight());
         long lastHeight = Math.min(range.lastHeight(), Math.min(segment.getLastHeight(), height));
+        if (offloaded.containsSegment(segment)) {
+            verifyManifest(segment);
+            return lastHeight;
+        }
         if (lastHeight > syncedHeight) {
             sync();
         }
@@ -242,7 +330,7 @@ public final class BlockArchive implements AutoCloseable {
                 long blockHeight = next;
                 if (findRecord(file, segment, blockHeight, position -> verifier.verifyRecord(position, blockHeight))
                                 != null
-                        && (!damage.isDamaged(blockHeight) || isReadable(blockHeight))) {
+                        && (!damage.isDamaged(blockHeight) || findReadableBlock(blockHeight) != null)) {
                     damage.markIntact(blockHeight);
                 } else {
                     reportDamage(blockHeight);
@@ -298,6 +386,83 @@ public final class BlockArchive implements AutoCloseable {
         }
     }
 
+    OffloadedSegments getOffloadedSegments() {
+        return offloaded;
+    }
+
+    /** Locates and verifies the record of each block of a full segment, or throws {@link CorruptBlockException}. */
+    SegmentIndex buildVerifiedIndex(Segment segment) {
+        requireFull(segment);
+        if (!files.hasLog(segment)) {
+            throw new CorruptBlockException(segment.firstHeight());
+        }
+        var index = new SegmentIndex(segment, List.of());
+        try (DiskFile file = files.openLog(segment)) {
+            var verifier = new RecordVerifier(file);
+            for (long next = segment.firstHeight(); segment.containsHeight(next); next++) {
+                long blockHeight = next;
+                RecordHeader header = findRecord(
+                        file, segment, blockHeight, position -> verifier.verifyRecord(position, blockHeight));
+                if (header == null) {
+                    throw new CorruptBlockException(blockHeight);
+                }
+                index.setRecord(blockHeight, header);
+            }
+        }
+        return index;
+    }
+
+    /** An unreadable page, which a repair may have superseded, reads as zeros. */
+    ByteString readLogBytes(Segment segment, long position, int size) {
+        ByteBuffer bytes = ByteBuffer.allocate(size);
+        try (DiskFile file = files.openLog(segment)) {
+            return UnsafeByteOperations.unsafeWrap(
+                    bytes.array(), 0, Records.readSkippingErrors(file, position, bytes, (errorPosition, error) -> {}));
+        }
+    }
+
+    /** Offloads a segment whose copies the caller has verified. Calls must be serial. Its slow steps delay no append. */
+    void replaceSegment(Segment segment, SegmentManifest manifest) {
+        requireFull(segment);
+        offloaded.writeManifest(segment, manifest);
+        synchronized (this) {
+            offloaded.addSegment(segment);
+            damage.markIntact(segment.firstHeight(), segment.getLastHeight());
+            storeMarkers();
+        }
+        files.deleteFiles(segment);
+    }
+
+    private void requireFull(Segment segment) {
+        if (segment.getLastHeight() >= syncedHeight) {
+            throw new InvariantViolation(segment.getLogName() + " is not sealed at synced_height=" + syncedHeight);
+        }
+    }
+
+    /** A segment whose manifest is damaged is missing, and is adopted or repaired again. */
+    private void verifyManifest(Segment segment) {
+        if (offloaded.readManifest(segment) == null) {
+            damage.addMissing(segment.firstHeight(), segment.getLastHeight());
+            storeMarkerIfMissing(segment);
+            offloaded.deleteManifest(segment);
+        } else {
+            damage.markIntact(segment.firstHeight(), segment.getLastHeight());
+        }
+        storeMarkers();
+    }
+
+    /** Ends a {@link #replaceSegment} that a crash has interrupted. */
+    private void completeReplacement(Segment segment) {
+        if (offloaded.readManifest(segment) == null) {
+            damage.addSuspect(segment, height);
+            storeMarkers();
+            offloaded.deleteManifest(segment);
+        } else {
+            disk.syncDirectory();
+            files.deleteFiles(segment);
+        }
+    }
+
     private TailRecovery recoverTail(Segment tail, boolean writable) {
         try (DiskFile file = files.openLog(tail)) {
             if (!writable) {
@@ -318,7 +483,10 @@ public final class BlockArchive implements AutoCloseable {
         Segment tail = tailIndex.getSegment();
         for (long firstHeight = 1; firstHeight < tail.firstHeight(); firstHeight += blocksPerSegment) {
             Segment segment = Segment.fromHeight(firstHeight, blocksPerSegment);
-            if (!files.hasLog(segment)) {
+            if (offloaded.containsSegment(segment) && files.hasAnyFile(segment)) {
+                completeReplacement(segment);
+            }
+            if (!files.hasLog(segment) && !offloaded.containsSegment(segment)) {
                 damage.addMissing(firstHeight, segment.getLastHeight());
             }
         }
@@ -345,12 +513,13 @@ public final class BlockArchive implements AutoCloseable {
         }
     }
 
-    private boolean isReadable(long blockHeight) {
+    /** Returns null if the block is damaged or offloaded. */
+    @Nullable
+    ArchivedBlock findReadableBlock(long blockHeight) {
         try {
-            read(blockHeight);
-            return true;
+            return readLocal(blockHeight);
         } catch (CorruptBlockException | UncheckedIOException ignored) {
-            return false;
+            return null;
         }
     }
 
@@ -476,7 +645,7 @@ public final class BlockArchive implements AutoCloseable {
         return tailFile;
     }
 
-    private Segment getSegment(long blockHeight) {
+    Segment getSegment(long blockHeight) {
         if (blockHeight < 1 || blockHeight > height) {
             throw new IllegalArgumentException(
                     "height " + blockHeight + " is outside the archive's range 1 to " + height);

@@ -44,9 +44,13 @@ final class DamagedHeights {
         }
     }
 
-    synchronized void markIntact(long height) {
-        damaged.remove(Range.closedOpen(height, height + 1));
-        suspect.remove(Range.closedOpen(height, height + 1));
+    void markIntact(long height) {
+        markIntact(height, height);
+    }
+
+    synchronized void markIntact(long firstHeight, long lastHeight) {
+        damaged.remove(Range.closedOpen(firstHeight, lastHeight + 1));
+        suspect.remove(Range.closedOpen(firstHeight, lastHeight + 1));
     }
 
     synchronized boolean isDamaged(long height) {

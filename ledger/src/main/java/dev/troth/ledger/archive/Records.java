@@ -97,7 +97,7 @@ final class Records {
     }
 
     /** Reads page by page, and returns zeros for an unreadable page. */
-    private static int readSkippingErrors(
+    static int readSkippingErrors(
             DiskFile file, long position, ByteBuffer destination, BiConsumer<Long, UncheckedIOException> onReadError) {
         long next = position;
         while (destination.hasRemaining()) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A fixed range of heights, stored in one log file and one index file. */
 record Segment(long firstHeight, int blockCount) {
     private static final Pattern LOG_NAME = Pattern.compile("blocks-(0[0-9]{18})\\.log");
+    private static final Pattern MANIFEST_NAME = Pattern.compile("blocks-(0[0-9]{18})\\.manifest");
     private static final Pattern MARKER_NAME = Pattern.compile("damaged-(0[0-9]{18})");
 
     static Segment fromHeight(long height, int blockCount) {
@@ -22,6 +23,11 @@ record Segment(long firstHeight, int blockCount) {
     /** Returns null if {@code fileName} is not the name of a damage marker. */
     static @Nullable Segment fromMarkerName(String fileName, int blockCount) {
         return fromName(MARKER_NAME, fileName, blockCount);
+    }
+
+    /** Returns null if {@code fileName} is not the name of a manifest. */
+    static @Nullable Segment fromManifestName(String fileName, int blockCount) {
+        return fromName(MANIFEST_NAME, fileName, blockCount);
     }
 
     private static @Nullable Segment fromName(Pattern pattern, String fileName, int blockCount) {
@@ -47,6 +53,10 @@ record Segment(long firstHeight, int blockCount) {
 
     String getIndexName() {
         return formatName("index");
+    }
+
+    String getManifestName() {
+        return formatName("manifest");
     }
 
     String getMarkerName() {

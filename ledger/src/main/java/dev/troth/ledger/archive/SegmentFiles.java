@@ -2,6 +2,7 @@ package dev.troth.ledger.archive;
 
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
@@ -51,6 +52,23 @@ final class SegmentFiles {
             rebuiltIndex = index;
         }
         return index;
+    }
+
+    boolean hasAnyFile(Segment segment) {
+        return hasLog(segment) || fileNames.contains(segment.getIndexName());
+    }
+
+    void deleteFiles(Segment segment) {
+        for (String name : List.of(segment.getLogName(), segment.getIndexName())) {
+            if (fileNames.remove(name)) {
+                disk.delete(name);
+            }
+        }
+        synchronized (this) {
+            if (rebuiltIndex != null && rebuiltIndex.getSegment().equals(segment)) {
+                rebuiltIndex = null;
+            }
+        }
     }
 
     void writeIndex(SegmentIndex index) {

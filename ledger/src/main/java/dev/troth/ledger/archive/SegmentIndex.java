@@ -45,12 +45,7 @@ final class SegmentIndex {
         for (long height = header.firstHeight();
                 header.containsHeight(height) && segment.containsHeight(height);
                 height++) {
-            int slot = segment.getSlot(height);
-            if (slot >= positions.length) {
-                positions = Arrays.copyOf(positions, Math.min(2 * (slot + 1), segment.blockCount()));
-            }
-            positions[slot] = header.position();
-            occupiedSlots.set(slot);
+            setRecord(height, header);
         }
         endPosition = Math.max(endPosition, header.getEndPosition());
     }
@@ -70,9 +65,24 @@ final class SegmentIndex {
         return occupiedSlots.get(slot) ? positions[slot] : -1;
     }
 
-    synchronized void write(DiskFile indexFile) {
+    /** Sets the position of one block, where {@link #add} sets that of each block of the record. */
+    synchronized void setRecord(long height, RecordHeader header) {
+        int slot = segment.getSlot(height);
+        if (slot >= positions.length) {
+            positions = Arrays.copyOf(positions, Math.min(2 * (slot + 1), segment.blockCount()));
+        }
+        positions[slot] = header.position();
+        occupiedSlots.set(slot);
+        endPosition = Math.max(endPosition, header.getEndPosition());
+    }
+
+    void write(DiskFile indexFile) {
+        indexFile.write(0, encodePositions());
+    }
+
+    synchronized ByteBuffer encodePositions() {
         ByteBuffer bytes = ByteBuffer.allocate(positions.length * Long.BYTES);
         bytes.asLongBuffer().put(positions);
-        indexFile.write(0, bytes);
+        return bytes;
     }
 }

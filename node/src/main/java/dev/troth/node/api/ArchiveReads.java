@@ -35,7 +35,9 @@ final class ArchiveReads {
         }
         long firstHeight = Math.max(1, request.getFirstHeight());
         return replica.read(request.getStale(), _ -> true)
-                .thenApplyAsync(_ -> readBlocks(firstHeight, limit), executor);
+                .thenApplyAsync(
+                        _ -> readBlocks(firstHeight, limit),
+                        replica.getHistory().selectExecutor(firstHeight, executor));
     }
 
     CompletableFuture<BundleSource> exportRound(ExportRoundRequest request) {
@@ -75,6 +77,9 @@ final class ArchiveReads {
         for (long height = firstHeight;
                 height <= page.getCertifiedHeight() && page.getBlocksCount() < limit;
                 height++) {
+            if (history.isOffloaded(height) && !history.isOffloaded(firstHeight) && height > firstHeight) {
+                break;
+            }
             ArchivedBlock block = history.readBlock(height);
             bytes += block.getSerializedSize();
             if (bytes > ApiLimits.MAX_PAGE_BYTES && page.getBlocksCount() > 0) {

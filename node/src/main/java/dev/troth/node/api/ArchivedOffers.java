@@ -28,7 +28,9 @@ final class ArchivedOffers {
     /** Follows the resource's log backwards from its events at {@code height}. Each block is a task of its own. */
     CompletableFuture<Offer> readOffer(Pledge pledge, long height) {
         return CompletableFuture.completedFuture(height)
-                .thenComposeAsync(_ -> searchBlock(pledge, replica.getHistory().readBlock(height)), executor);
+                .thenComposeAsync(
+                        _ -> searchBlock(pledge, replica.getHistory().readBlock(height)),
+                        replica.getHistory().selectExecutor(height, executor));
     }
 
     private CompletableFuture<Offer> searchBlock(Pledge pledge, ArchivedBlock block) {

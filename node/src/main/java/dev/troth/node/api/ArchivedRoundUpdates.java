@@ -34,7 +34,9 @@ final class ArchivedRoundUpdates {
 
     /** Returns the next few updates from {@code start}. {@code end} is the first position of a block. */
     CompletableFuture<Range> readRange(long start, long end) {
-        return CompletableFuture.supplyAsync(() -> readWithoutTerms(start, end), diskExecutor)
+        return CompletableFuture.supplyAsync(
+                        () -> readWithoutTerms(start, end),
+                        replica.getHistory().selectExecutor(RoundCursor.getHeight(start), diskExecutor))
                 .thenCompose(range -> replica.read(true, queries -> addTerms(queries, range)));
     }
 
@@ -43,6 +45,10 @@ final class ArchivedRoundUpdates {
         long firstHeight = RoundCursor.getHeight(start);
         long endHeight = Math.min(RoundCursor.getHeight(end), firstHeight + MAX_BLOCK_COUNT);
         for (long height = firstHeight; height < endHeight; height++) {
+            if (replica.getHistory().isOffloaded(height) != replica.getHistory().isOffloaded(firstHeight)
+                    && height > firstHeight) {
+                return new Range(entries, RoundCursor.getPosition(height, 0));
+            }
             BlockEvents events = BlockEvents.fromArchive(replica.getHistory().readBlock(height));
             int index = 0;
             for (Event event : events.list(Event.KindCase.PARTICIPATION)) {

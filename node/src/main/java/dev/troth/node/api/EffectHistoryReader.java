@@ -43,7 +43,8 @@ final class EffectHistoryReader {
             return CompletableFuture.completedFuture(
                     page.setNextCursor(height == 0 ? "" : Long.toString(height)).build());
         }
-        return CompletableFuture.supplyAsync(() -> addEntries(page, height), executor)
+        return CompletableFuture.supplyAsync(
+                        () -> addEntries(page, height), replica.getHistory().selectExecutor(height, executor))
                 .thenCompose(previousHeight -> readBlocks(page, previousHeight, blockCount - 1));
     }
 

@@ -313,6 +313,15 @@ final class PledgeDispatcher {
     private void readArchivedAnswers() {
         List<ArchivedAnswer> answers = archivedAnswers;
         archivedAnswers = new ArrayList<>();
+        answers.stream()
+                .collect(Collectors.partitioningBy(answer -> receipts.isOffloaded(answer.location())))
+                .values()
+                .stream()
+                .filter(group -> !group.isEmpty())
+                .forEach(this::readReceipts);
+    }
+
+    private void readReceipts(List<ArchivedAnswer> answers) {
         continueWith(
                 receipts.readAll(answers.stream().map(ArchivedAnswer::location).toList()),
                 answers,

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class ReceiptReader {
 
     private final ReplicaService replica;
     private final SerialExecutor executor;
-    /** From the least to the most recently used. */
+    /** From the least to the most recently used. Guarded by itself, since offloaded blocks are read on another executor. */
     private final LinkedHashMap<Long, BlockProofs> proofsByHeight = new LinkedHashMap<>();
 
     ReceiptReader(ReplicaService replica, SerialExecutor executor) {
@@ -33,6 +34,11 @@ final class ReceiptReader {
 
     /** Returns the receipts in the order of {@code locations}, and reads each block once. */
     CompletableFuture<List<Receipt>> readAll(List<MessageLocation> locations) {
+        Executor selected = locations.stream()
+                .filter(this::isOffloaded)
+                .findAny()
+                .map(location -> replica.getHistory().selectExecutor(location.getHeight(), executor))
+                .orElse(executor);
         return CompletableFuture.supplyAsync(
                 () -> {
                     Receipt[] receipts = new Receipt[locations.size()];
@@ -43,7 +49,12 @@ final class ReceiptReader {
                             .forEach(index -> receipts[index] = readReceipt(locations.get(index)));
                     return List.of(receipts);
                 },
-                executor);
+                selected);
+    }
+
+    /** Such a receipt can be slow or unavailable, and so is every other one in its {@link #readAll}. */
+    boolean isOffloaded(MessageLocation location) {
+        return replica.getHistory().isOffloaded(location.getHeight());
     }
 
     /** The result is empty if {@code location} is null. */
@@ -61,15 +72,20 @@ final class ReceiptReader {
     }
 
     private Receipt readReceipt(MessageLocation location) {
-        BlockProofs proofs = proofsByHeight.get(location.getHeight());
+        BlockProofs proofs;
+        synchronized (proofsByHeight) {
+            proofs = proofsByHeight.get(location.getHeight());
+        }
         if (proofs == null) {
             BlockHistory history = replica.getHistory();
             proofs = BlockProofs.fromArchive(history.readBlock(location.getHeight()), history::getKeyHistory);
         }
-        proofsByHeight.putLast(location.getHeight(), proofs);
-        if (proofsByHeight.size() > CACHED_BLOCK_COUNT) {
-            proofsByHeight.pollFirstEntry();
+        synchronized (proofsByHeight) {
+            proofsByHeight.putLast(location.getHeight(), proofs);
+            if (proofsByHeight.size() > CACHED_BLOCK_COUNT) {
+                proofsByHeight.pollFirstEntry();
+            }
+            return proofs.getReceipt(location);
         }
-        return proofs.getReceipt(location);
     }
 }

@@ -4,6 +4,7 @@ import dev.troth.core.block.ChainState;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Certificate;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,18 @@ public interface BlockHistory {
     @Nullable
     ChainState getChainState();
 
+    /** If the block {@link #isOffloaded}, this can block on the history stores for seconds, and fail with {@code UNAVAILABLE}. */
     ArchivedBlock readBlock(long height);
+
+    /** Returns whether the block is in the history stores. Performs no I/O. */
+    default boolean isOffloaded(long height) {
+        return false;
+    }
+
+    /** Returns the executor for a {@link #readBlock}: {@code localExecutor}, or one that no local read waits for. */
+    default Executor selectExecutor(long height, Executor localExecutor) {
+        return localExecutor;
+    }
 
     /** Returns the certificate that ends each past key epoch of {@code organizationId}, which may be this one. */
     List<Certificate> getKeyHistory(String organizationId);

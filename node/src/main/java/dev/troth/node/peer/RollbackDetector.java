@@ -61,6 +61,7 @@ final class RollbackDetector {
     private final Map<DisputedEpoch, Long> firstDisputeNanos = new HashMap<>();
 
     private final Set<String> peersBeingChecked = ConcurrentHashMap.newKeySet();
+    private final Set<String> peersReadingStore = ConcurrentHashMap.newKeySet();
     /** The causes of earlier halts and suspensions whose first certificate this log has not yet been shown to contain. */
     private final List<StoredConflict> unresolvedConflicts = new CopyOnWriteArrayList<>();
 
@@ -182,16 +183,45 @@ final class RollbackDetector {
         if (state == null || state.getHeight() == 0) {
             return;
         }
-        String organizationId = context.getOrganizationId();
         BlockHeader header = verifyInOwnEpoch(certificate);
         if (mayDescendFrom(header, state)) {
             return;
         }
         long ownHeight = Math.min(header.getHeight(), state.getHeight());
-        Certificate own = history.readBlock(ownHeight).getCertificate();
+        if (!history.isOffloaded(ownHeight)) {
+            compareCertificates(
+                    peerId, remoteId, certificate, history.readBlock(ownHeight).getCertificate());
+        } else if (peersReadingStore.add(peerId)) {
+            history.selectExecutor(ownHeight, diskExecutor).execute(() -> {
+                try {
+                    Certificate own = history.readBlock(ownHeight).getCertificate();
+                    diskExecutor.execute(() -> compareOffloadedCertificate(peerId, remoteId, certificate, own));
+                } catch (ApiException exception) {
+                    LOGGER.debug("Cannot check the certificate from {}: {}", peerId, exception.getMessage());
+                } finally {
+                    peersReadingStore.remove(peerId);
+                }
+            });
+        }
+    }
+
+    private void compareOffloadedCertificate(String peerId, String remoteId, Certificate certificate, Certificate own) {
+        try {
+            compareCertificates(peerId, remoteId, certificate, own);
+        } catch (ApiException exception) {
+            LOGGER.debug("Cannot check the certificate from {}: {}", peerId, exception.getMessage());
+        }
+    }
+
+    /** {@code certificate} is verified. */
+    private void compareCertificates(String peerId, String remoteId, Certificate certificate, Certificate own) {
         if (own.getHeader().equals(certificate.getHeader())) {
             return;
         }
+        ChainState state = Objects.requireNonNull(context.getChainState());
+        String organizationId = context.getOrganizationId();
+        BlockHeader header = Certificates.getTrustedHeader(certificate);
+        long ownHeight = Certificates.getTrustedHeader(own).getHeight();
         String description = peerId + " holds a certificate of " + organizationId + " for height " + header.getHeight()
                 + " that contradicts this replica's block at height " + ownHeight;
         ConflictEvidence.Builder conflict =

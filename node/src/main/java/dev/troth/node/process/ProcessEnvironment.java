@@ -10,6 +10,7 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.store.RocksStateStore;
@@ -66,6 +67,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     private final WorkerPool workers;
     private @Nullable RocksStateStore stateStore;
     private @Nullable FileChannel membershipLockFile;
+    private @Nullable OffloadSettings offloadSettings;
 
     public ProcessEnvironment(Path dataDirectory, Path hostDirectory, TlsIdentity identity, String peerListenAddress) {
         this.dataDirectory = dataDirectory.toAbsolutePath();
@@ -143,6 +145,16 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public Disk openHostDisk() {
         return new LocalDisk(createDirectory(hostDirectory), workers::runBlocking);
+    }
+
+    /** Call it before the replica is created. */
+    public void setOffloadSettings(@Nullable OffloadSettings settings) {
+        offloadSettings = settings;
+    }
+
+    @Override
+    public @Nullable OffloadSettings getOffloadSettings() {
+        return offloadSettings;
     }
 
     @Override

@@ -90,7 +90,7 @@ final class BlockSource {
         // cut.
         ArchivedBlock stored = height <= committedHeight ? fetchedBlocks.remove(height) : null;
         if (stored == null) {
-            stored = history.findBlock(height);
+            stored = history.fetchBlock(height);
         }
         if (stored != null) {
             return new CommittedBlock(

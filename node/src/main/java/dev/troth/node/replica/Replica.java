@@ -1,5 +1,6 @@
 package dev.troth.node.replica;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.troth.core.block.BlockExecutor;
@@ -43,6 +44,7 @@ import dev.troth.node.replica.archive.BlockTransferServer;
 import dev.troth.node.replica.archive.CertificateFetcher;
 import dev.troth.node.replica.archive.CertificateRecovery;
 import dev.troth.node.replica.archive.EpochEndBarrier;
+import dev.troth.node.replica.archive.SegmentOffloader;
 import dev.troth.node.replica.archive.SkippedBlockVerifier;
 import dev.troth.node.replica.archive.SpareBlockCopier;
 import dev.troth.node.replica.certification.BlockSigner;
@@ -55,6 +57,7 @@ import dev.troth.node.replica.request.QueryScheduler;
 import dev.troth.node.replication.RaftReplicatedLog;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.runtime.Stages;
 import dev.troth.node.transfer.StateInstaller;
@@ -79,6 +82,7 @@ import dev.troth.proto.RefusedBatches;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RulesTraffic;
 import dev.troth.proto.Token;
+import dev.troth.proto.TransferRequest;
 import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import java.time.Duration;
@@ -113,6 +117,7 @@ public final class Replica implements ReplicaService {
     private final ReplicatedLog log;
     private final GroupClock clock;
     private final BlockTransferClient transfers;
+    private final BlockArchive archive;
     private final ArchiveRepair repair;
     private final BlockRebuilder rebuilder;
     private final ArchiveScrubber scrubber;
@@ -161,11 +166,21 @@ public final class Replica implements ReplicaService {
         log = new RaftReplicatedLog(environment, links, replicaId, initialKeySet, config.logOptions());
         clock = new GroupClock(environment, links, replicaId, initialKeySet);
         transfers = new BlockTransferClient(environment, links, links::getConnectedReplicaIds);
-        BlockArchive archive = BlockArchive.open(environment.openDisk(BlockArchive.DIRECTORY_NAME));
+        archive =
+                BlockArchive.open(environment.openDisk(BlockArchive.DIRECTORY_NAME), environment.getBlocksPerSegment());
+        OffloadSettings offload = environment.getOffloadSettings();
+        if (offload != null) {
+            archive.setStore(offload.store());
+        }
         repair = new ArchiveRepair(archive, stages.archive(), transfers);
         scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair, log);
         history = new ArchivedHistory(
-                archive, stages.archive(), repair, executor.getLoadedChainState(), log::setArchivedHeight);
+                archive,
+                stages.archive(),
+                () -> environment.createExecutor("history-read"),
+                repair,
+                executor.getLoadedChainState(),
+                log::setArchivedHeight);
         BlockSigner signer = new BlockSigner(replicaId, config.signingKeys());
         rebuilder = new BlockRebuilder(
                 environment,
@@ -267,6 +282,10 @@ public final class Replica implements ReplicaService {
         return timer;
     }
 
+    public int getOffloadedSegmentCount() {
+        return archive.getOffloadedSegmentCount();
+    }
+
     public StateReader getStateReader() {
         return store;
     }
@@ -288,6 +307,8 @@ public final class Replica implements ReplicaService {
         SerialExecutor transferExecutor = environment.createExecutor("transfer");
         BlockTransferServer transferServer =
                 new BlockTransferServer(transferExecutor, links, history, log, certifier, rebuilder);
+        Supplier<BiConsumer<String, TransferRequest>> offloadedBlockServer =
+                Suppliers.memoize(this::createOffloadedBlockServer);
         registerHandler(GroupChannel.CERTIFICATION, BlockSignature.parser(), Runnable::run, (senderId, message) -> {
             if (message.hasUnsignedUntilMillis()) {
                 stages.publish().execute(() -> overdueEffects.onReport(senderId, message));
@@ -319,7 +340,10 @@ public final class Replica implements ReplicaService {
         registerHandler(GroupChannel.COMMANDS, CommandTraffic.parser(), Runnable::run, this::onCommandTraffic);
         registerHandler(
                 GroupChannel.BLOCK_TRANSFER, TransferTraffic.parser(), transferExecutor, (senderId, traffic) -> {
-                    if (traffic.hasRequest()) {
+                    if (traffic.hasRequest()
+                            && history.isOffloaded(traffic.getRequest().getFirstHeight())) {
+                        offloadedBlockServer.get().accept(senderId, traffic.getRequest());
+                    } else if (traffic.hasRequest()) {
                         transferServer.serve(senderId, traffic.getRequest());
                     } else {
                         onTransferResponse(transfers.onResponse(senderId, traffic.getResponse()));
@@ -337,6 +361,7 @@ public final class Replica implements ReplicaService {
         history.start();
         repair.start(rebuilder::onRepairFailed);
         scrubber.start();
+        startOffloader();
         SpareBlockCopier.start(environment, history, repair, peers::getMemberStatuses, readiness::isCaughtUp);
         clock.start();
         progress.start();
@@ -498,6 +523,25 @@ public final class Replica implements ReplicaService {
                 handlerExecutor.execute(() -> handler.accept(senderId, message));
             }
         });
+    }
+
+    private void startOffloader() {
+        OffloadSettings settings = environment.getOffloadSettings();
+        if (settings != null) {
+            var owner = new SegmentOffloader.Owner(
+                    config.federation(),
+                    config.organizationId(),
+                    config.replicaId(),
+                    () -> config.replicaId().equals(log.getStatus().leaderId()));
+            new SegmentOffloader(environment, settings, owner, archive, history, repair).start();
+        }
+    }
+
+    /** It has an executor of its own, so that a slow store delays no request for a recent block. */
+    private BiConsumer<String, TransferRequest> createOffloadedBlockServer() {
+        SerialExecutor serverExecutor = environment.createExecutor("history-transfer");
+        var server = new BlockTransferServer(serverExecutor, links, history, log, certifier, rebuilder);
+        return (senderId, request) -> serverExecutor.execute(() -> server.serve(senderId, request));
     }
 
     private void publishBlock(SealedBlock sealed, Certificate certificate) {

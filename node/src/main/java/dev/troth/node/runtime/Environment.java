@@ -2,10 +2,12 @@ package dev.troth.node.runtime;
 
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.StateStore;
+import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.Disk;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything nondeterministic that a replica uses. A process implements it with threads, sockets and files; the
@@ -42,7 +44,7 @@ public interface Environment {
 
     /**
      * Blocks the calling task until {@code future} is done or {@code timeout} elapses, and returns whether it is done. Only
-     * a received frame may complete the future, and no group I/O executor may call this.
+     * a received frame or a history store may complete the future, and no group I/O executor may call this.
      */
     boolean waitForCompletion(CompletableFuture<?> future, Duration timeout);
 
@@ -51,6 +53,15 @@ public interface Environment {
 
     /** Opens a directory for small files, which is kept with the replica's keys and outlives the data directory. */
     Disk openHostDisk();
+
+    default int getBlocksPerSegment() {
+        return BlockArchive.BLOCKS_PER_SEGMENT;
+    }
+
+    /** Returns null if the whole archive stays in the data directory. */
+    default @Nullable OffloadSettings getOffloadSettings() {
+        return null;
+    }
 
     StateStore openStateStore();
 

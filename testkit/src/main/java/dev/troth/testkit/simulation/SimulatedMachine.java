@@ -1,6 +1,8 @@
 package dev.troth.testkit.simulation;
 
+import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.OffloadSettings;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +21,8 @@ public final class SimulatedMachine {
     /** The JVM's own heap would make a seed's run depend on the host. */
     private long maxHeapBytes = 8L << 30;
 
+    private int blocksPerSegment = BlockArchive.BLOCKS_PER_SEGMENT;
+    private @Nullable OffloadSettings offloadSettings;
     private long clockOffsetMillis;
     private long monotonicOffsetNanos;
     private long suspendedNanos;
@@ -54,6 +58,25 @@ public final class SimulatedMachine {
     /** Applies from the next start. */
     public void setMaxHeapBytes(long bytes) {
         maxHeapBytes = bytes;
+    }
+
+    @Nullable
+    OffloadSettings getOffloadSettings() {
+        return offloadSettings;
+    }
+
+    /** Applies from the next start. */
+    public void setOffloadSettings(@Nullable OffloadSettings settings) {
+        offloadSettings = settings;
+    }
+
+    int getBlocksPerSegment() {
+        return blocksPerSegment;
+    }
+
+    /** Call it while the archive has fewer blocks than that. Applies from the next start. */
+    public void setBlocksPerSegment(int blockCount) {
+        blocksPerSegment = blockCount;
     }
 
     public SimulatedStorage getStorage() {

@@ -4,6 +4,7 @@ import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
+import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One process, from its start to its death. A dead process runs no task, writes nothing and sends nothing. */
 final class SimulatedProcess implements Environment {
@@ -118,6 +120,16 @@ final class SimulatedProcess implements Environment {
     @Override
     public Disk openHostDisk() {
         return machine.getStorage().openHostDisk(this::beginMutation);
+    }
+
+    @Override
+    public int getBlocksPerSegment() {
+        return machine.getBlocksPerSegment();
+    }
+
+    @Override
+    public @Nullable OffloadSettings getOffloadSettings() {
+        return machine.getOffloadSettings();
     }
 
     @Override

@@ -41,6 +41,9 @@ public final class ArchiveRepair {
     private volatile Runnable failureListener = () -> {};
     private volatile boolean hasQueuedSpares;
 
+    /** Requests omit the blocks up to this height, unless a read needs one. */
+    private volatile long deferredHeight;
+
     /** A skipped block that a read needs, or 0. */
     private final AtomicLong urgentHeight = new AtomicLong();
 
@@ -67,6 +70,11 @@ public final class ArchiveRepair {
         executor.execute(() -> requestedHeight = 0);
     }
 
+    /** Leaves the blocks up to {@code height} to {@link SegmentOffloader}, which is adopting them. Thread-safe. */
+    void deferRepairsUpTo(long height) {
+        deferredHeight = height;
+    }
+
     /** Returns how many blocks are known to be damaged. Thread-safe. */
     public int getDamagedCount() {
         return Math.clamp(archive.getDamagedCount(), 0, Integer.MAX_VALUE);
@@ -82,11 +90,11 @@ public final class ArchiveRepair {
         return archive.findDamagedRange(1);
     }
 
-    /** Returns the archived block, or null if it is damaged, in which case its repair starts. Thread-safe. */
+    /** Returns the archived block, or null if it is offloaded or damaged. In the latter case its repair starts. Thread-safe. */
     @Nullable
     ArchivedBlock readOrReport(long height) {
         try {
-            return archive.read(height);
+            return archive.readLocal(height);
         } catch (CorruptBlockException | UncheckedIOException exception) {
             if (height <= archive.getSkippedHeight()) {
                 urgentHeight.compareAndSet(0, height);
@@ -201,7 +209,8 @@ public final class ArchiveRepair {
         if (hasAskedAll && emptyResponseCount > 0) {
             failureListener.run();
         }
-        long nextHeight = hasAskedAll ? requestedHeight + 1 : requestedHeight;
+        long minHeight = deferredHeight + 1;
+        long nextHeight = Math.max(minHeight, hasAskedAll ? requestedHeight + 1 : requestedHeight);
         long urgent = urgentHeight.get();
         if (urgent > 0 && (!archive.isDamaged(urgent) || (hasAskedAll && urgent == requestedHeight))) {
             urgentHeight.set(0);
@@ -210,7 +219,7 @@ public final class ArchiveRepair {
         }
         HeightRange range = archive.findDamagedRange(nextHeight);
         if (range == null) {
-            range = archive.findDamagedRange(1);
+            range = archive.findDamagedRange(minHeight);
         }
         if (range != null
                 && transfers.request(

@@ -1,15 +1,19 @@
 package dev.troth.node.replica.archive;
 
+import com.google.common.base.Suppliers;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.HeightRange;
+import dev.troth.ledger.archive.StoreScrub;
 import dev.troth.node.replication.LogVerifier;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchiveStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,7 @@ public final class ArchiveScrubber {
     private final SerialExecutor executor;
     private final ArchiveRepair repair;
     private final ReplicatedLog log;
+    private final Supplier<SerialExecutor> storeExecutor;
     private @Nullable Pass pass;
 
     public ArchiveScrubber(
@@ -41,6 +46,7 @@ public final class ArchiveScrubber {
         this.executor = executor;
         this.repair = repair;
         this.log = log;
+        this.storeExecutor = Suppliers.memoize(() -> environment.createExecutor("history-scrub"));
     }
 
     public void start() {
@@ -57,18 +63,31 @@ public final class ArchiveScrubber {
                 () -> {
                     Pass current = pass == null || pass.getAge().compareTo(maxAge) > 0 ? startPass() : pass;
                     current.stepInterval = REQUESTED_STEP_INTERVAL;
+                    StoreScrubPass.Progress stores = current.getStoreProgress();
                     return ArchiveStatus.newBuilder()
                             .setDurableHeight(archive.getSyncedHeight())
                             .setScrubbedHeight(current.scrubbedHeight)
-                            .setScrubComplete(current.complete)
-                            .setDamagedBlockCount(repair.getDamagedCount())
+                            .setScrubComplete(current.complete && stores.complete())
+                            .setDamagedBlockCount(Math.clamp(
+                                    repair.getDamagedCount() + stores.lostBlockCount(), 0, Integer.MAX_VALUE))
+                            .setScrubbedStoreBytes(stores.verifiedBytes())
+                            .setStoreError(stores.error())
                             .build();
                 },
                 executor);
     }
 
     private Pass startPass() {
+        if (pass != null && pass.storePass != null) {
+            pass.storePass.cancel();
+        }
         Pass started = new Pass();
+        OffloadSettings offload = environment.getOffloadSettings();
+        if (offload != null) {
+            started.storePass = new StoreScrubPass(
+                    new StoreScrub(archive, offload.store()), storeExecutor.get(), () -> started.stepInterval);
+            started.storePass.start();
+        }
         pass = started;
         executor.execute(started::runStep);
         return started;
@@ -77,7 +96,8 @@ public final class ArchiveScrubber {
     /** One pass from height 1, and then over the Raft log, which is rewritten once if it is damaged. It stops when another replaces it. */
     private final class Pass {
         private final long startNanos = environment.getMonotonicNanos();
-        private Duration stepInterval = BACKGROUND_STEP_INTERVAL;
+        private @Nullable StoreScrubPass storePass;
+        private volatile Duration stepInterval = BACKGROUND_STEP_INTERVAL;
         private long scrubbedHeight;
         private @Nullable LogVerifier logVerifier;
         private boolean logVerified;
@@ -87,6 +107,15 @@ public final class ArchiveScrubber {
 
         Duration getAge() {
             return Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+        }
+
+        StoreScrubPass.Progress getStoreProgress() {
+            if (storePass != null) {
+                return storePass.getProgress();
+            }
+            boolean isAllLocal = archive.getOffloadedSegmentCount() == 0;
+            String error = isAllLocal ? "" : "it has offloaded segments, and no history_storage is configured";
+            return new StoreScrubPass.Progress(0, 0, error, /* complete= */ isAllLocal);
         }
 
         private void verifyLog() {
@@ -106,12 +135,27 @@ public final class ArchiveScrubber {
             }
         }
 
+        /** The stores can take many days to read. Meanwhile, the pass repeats its local part each day. */
+        private void startNextPass() {
+            if (storePass == null || storePass.getProgress().complete()) {
+                startPass();
+                return;
+            }
+            scrubbedHeight = 0;
+            logVerifier = null;
+            logVerified = false;
+            hasRequestedRewrite = false;
+            complete = false;
+            stepInterval = BACKGROUND_STEP_INTERVAL;
+            executor.execute(this::runStep);
+        }
+
         void runStep() {
             if (!equals(pass)) {
                 return;
             }
             if (complete) {
-                startPass();
+                startNextPass();
                 return;
             }
             if (scrubbedHeight < archive.getHeight()) {

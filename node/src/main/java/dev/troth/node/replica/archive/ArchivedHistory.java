@@ -1,9 +1,12 @@
 package dev.troth.node.replica.archive;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.troth.core.block.ChainState;
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.store.StoreException;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.runtime.SerialExecutor;
@@ -13,14 +16,17 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.KeySet;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +46,7 @@ public final class ArchivedHistory implements BlockHistory {
 
     private final BlockArchive archive;
     private final SerialExecutor executor;
+    private final Supplier<Executor> storeExecutor;
     private final ArchiveRepair repair;
     private final DurabilityListener onDurable;
     private final Map<Long, ArchivedBlock> unwrittenBlocks = new ConcurrentHashMap<>();
@@ -53,15 +60,17 @@ public final class ArchivedHistory implements BlockHistory {
     // The archive executor's state.
     private long durableHeight = -1;
 
-    /** {@code onDurable} is called on {@code executor}. */
+    /** {@code onDurable} is called on {@code executor}, and {@code storeExecutorFactory} at the first read of an offloaded block. */
     public ArchivedHistory(
             BlockArchive archive,
             SerialExecutor executor,
+            Supplier<Executor> storeExecutorFactory,
             ArchiveRepair repair,
             @Nullable ChainState loadedState,
             DurabilityListener onDurable) {
         this.archive = archive;
         this.executor = executor;
+        this.storeExecutor = Suppliers.memoize(storeExecutorFactory::get);
         this.repair = repair;
         this.chainState = loadedState;
         this.onDurable = onDurable;
@@ -172,10 +181,38 @@ public final class ArchivedHistory implements BlockHistory {
     @Override
     public ArchivedBlock readBlock(long height) {
         ArchivedBlock block = findBlock(height);
-        if (block == null) {
+        if (block != null) {
+            return block;
+        }
+        if (!isOffloaded(height)) {
             throw createUnavailableError(height);
         }
-        return block;
+        try {
+            return archive.read(height);
+        } catch (StoreException exception) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, String.valueOf(exception.getMessage()));
+        } catch (CorruptBlockException _) {
+            throw createUnavailableError(height);
+        }
+    }
+
+    /** As {@link #findBlock}, but it also reads an offloaded block, and can then block on the history stores. */
+    public @Nullable ArchivedBlock fetchBlock(long height) {
+        try {
+            return isOffloaded(height) ? readBlock(height) : findBlock(height);
+        } catch (ApiException _) {
+            return null;
+        }
+    }
+
+    @Override
+    public boolean isOffloaded(long height) {
+        return archive.isOffloaded(height);
+    }
+
+    @Override
+    public Executor selectExecutor(long height, Executor localExecutor) {
+        return isOffloaded(height) ? storeExecutor.get() : localExecutor;
     }
 
     @Override
@@ -194,7 +231,7 @@ public final class ArchivedHistory implements BlockHistory {
                 .toList();
     }
 
-    /** Returns null if the block is missing or damaged. */
+    /** Returns null if the block is missing, damaged or only in the history stores. */
     public @Nullable ArchivedBlock findBlock(long height) {
         ArchivedBlock unwritten = unwrittenBlocks.get(height);
         if (unwritten != null || !hasBlock(height)) {
@@ -244,7 +281,7 @@ public final class ArchivedHistory implements BlockHistory {
         queuedBlocks.drainTo(written);
         // After a restart, the blocks between the checkpoint and the end of the archive are already there.
         written.stream()
-                .filter(queued -> queued.height() <= archive.getHeight())
+                .filter(queued -> queued.height() <= archive.getHeight() && !isOffloaded(queued.height()))
                 .forEach(queued -> repair.replaceIfDifferent(queued.height(), queued.block()));
         archive.appendAll(written.stream()
                 .filter(queued -> queued.height() > archive.getHeight())

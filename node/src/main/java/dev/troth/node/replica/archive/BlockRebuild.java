@@ -110,7 +110,7 @@ final class BlockRebuild {
     }
 
     private static @Nullable ByteString readInputs(ArchivedHistory history, long height) {
-        ArchivedBlock block = history.findBlock(height);
+        ArchivedBlock block = history.fetchBlock(height);
         return block == null ? null : block.getBlock();
     }
 }

@@ -100,7 +100,12 @@ public final class BlockTransferServer {
         long readBytes = 0;
         long responseBytes = 0;
         while (response.getBlocksCount() < request.getMaxBlockCount() && readBytes < MAX_READ_BYTES) {
-            ArchivedBlock block = findBlock(request.getFirstHeight() + response.getBlocksCount(), request.getPurpose());
+            long height = request.getFirstHeight() + response.getBlocksCount();
+            // Another instance serves the requests that start in the history stores.
+            if (history.isOffloaded(height) && !history.isOffloaded(request.getFirstHeight())) {
+                break;
+            }
+            ArchivedBlock block = findBlock(height, request.getPurpose());
             if (block == null) {
                 break;
             }

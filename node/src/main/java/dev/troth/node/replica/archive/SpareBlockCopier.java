@@ -87,7 +87,7 @@ public final class SpareBlockCopier {
         var copier = new SpareBlockCopier(
                 () -> environment.openDisk(SpareBlocks.DIRECTORY_NAME),
                 history::getCertifiedHeight,
-                history::findBlock,
+                history::fetchBlock,
                 repair,
                 memberStatuses,
                 isCaughtUp);

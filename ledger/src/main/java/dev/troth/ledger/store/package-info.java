@@ -1,0 +1,2 @@
+/** Stores of immutable objects outside a replica's data directory. */
+package dev.troth.ledger.store;

@@ -1,0 +1,320 @@
+package dev.troth.node.replica.archive;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.block.ChainState;
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.CorruptBlockException;
+import dev.troth.ledger.archive.HeightRange;
+import dev.troth.ledger.archive.SegmentAdoption;
+import dev.troth.ledger.archive.SegmentUpload;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.key.KeyHistory;
+import dev.troth.ledger.store.LostObjectException;
+import dev.troth.ledger.store.StoreException;
+import dev.troth.ledger.stream.InboxState;
+import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.OffloadSettings;
+import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Federation;
+import dev.troth.proto.SegmentManifest;
+import dev.troth.protocol.ApiException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves full archive segments to the history stores. The leader uploads a segment and publishes its manifest; each replica
+ * then verifies the copies for itself and deletes its own. A replica that lacks a published segment adopts it in the same
+ * way, instead of fetching its blocks. A pass goes from the newest segment to the oldest, because the block after a segment
+ * authenticates it. Runs on its own executor, which may block on a store.
+ */
+public final class SegmentOffloader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentOffloader.class);
+    private static final Duration START_DELAY = Duration.ofSeconds(1);
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration STEP_INTERVAL = Duration.ofMillis(10);
+    private static final long STEP_BYTES = 2 << 20;
+
+    /** A follower uploads segments itself if the leader publishes none for this long. */
+    private static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final Duration REJECTION_RETRY_DELAY = Duration.ofMinutes(10);
+
+    /** The repair fetches the block after a missing segment first. */
+    private static final Duration SUCCESSOR_POLL_INTERVAL = Duration.ofMillis(250);
+
+    private static final int MAX_SUCCESSOR_POLL_COUNT = 240;
+
+    /** The replica, as far as an offloader needs it. */
+    public record Owner(Federation federation, String organizationId, String replicaId, BooleanSupplier isLeader) {}
+
+    private interface Step {
+        void run() throws VerificationException;
+    }
+
+    private final Environment environment;
+    private final OffloadSettings settings;
+    private final Owner owner;
+    private final BlockArchive archive;
+    private final ArchivedHistory history;
+    private final ArchiveRepair repair;
+    private final SerialExecutor executor;
+
+    // The next four are by a segment's first height.
+    /** The time of the block after each segment that is too recent. */
+    private final Map<Long, Long> endTimesMillis = new HashMap<>();
+
+    /** The end sequences of each segment that has an unacknowledged message. */
+    private final Map<Long, Map<String, Long>> unacknowledgedSegments = new HashMap<>();
+
+    /** The segments whose published copies have failed the verification. */
+    private final Set<Long> rejectedSegments = new HashSet<>();
+
+    private final Map<Long, Long> retryTimesNanos = new HashMap<>();
+
+    /** The first height of the pass's current segment. */
+    private long firstHeight;
+
+    private @Nullable Long publicationWaitStartNanos;
+    private boolean passHasUnpublishedSegment;
+    private String lastFailure = "";
+
+    public SegmentOffloader(
+            Environment environment,
+            OffloadSettings settings,
+            Owner owner,
+            BlockArchive archive,
+            ArchivedHistory history,
+            ArchiveRepair repair) {
+        this.environment = environment;
+        this.settings = settings;
+        this.owner = owner;
+        this.archive = archive;
+        this.history = history;
+        this.repair = repair;
+        this.executor = environment.createExecutor("history-offload");
+    }
+
+    public void start() {
+        scheduleStep(START_DELAY, this::startPass);
+    }
+
+    private void startPass() {
+        ChainState state = history.getChainState();
+        // Until version 4 is active, the replica may return to a release that cannot read a manifest.
+        if (state == null || !state.getRules().includes(Rules.VERSION_4)) {
+            start();
+            return;
+        }
+        // One more full segment stays, for the Raft log and the blocks after the last checkpoint.
+        long segmentCount = Math.min(state.getHeight(), archive.getSyncedHeight()) / archive.getBlocksPerSegment();
+        firstHeight = (segmentCount - 1) * archive.getBlocksPerSegment() + 1;
+        passHasUnpublishedSegment = false;
+        selectNextSegment();
+    }
+
+    private void endPass() {
+        repair.deferRepairsUpTo(0);
+        scheduleStep(PASS_INTERVAL, this::startPass);
+    }
+
+    private void selectNextSegment() {
+        do {
+            firstHeight -= archive.getBlocksPerSegment();
+        } while (firstHeight >= 1 && (archive.isOffloaded(firstHeight) || isKnownToStay()));
+        if (firstHeight >= 1) {
+            scheduleStep(Duration.ZERO, this::inspectSegment);
+            return;
+        }
+        if (!passHasUnpublishedSegment) {
+            publicationWaitStartNanos = null;
+        }
+        endPass();
+    }
+
+    private boolean isKnownToStay() {
+        Long endTimeMillis = endTimesMillis.get(firstHeight);
+        Long retryTimeNanos = retryTimesNanos.get(firstHeight);
+        return (endTimeMillis != null && isRecent(endTimeMillis))
+                || (retryTimeNanos != null && environment.getMonotonicNanos() - retryTimeNanos < 0)
+                || !isAcknowledged(unacknowledgedSegments.getOrDefault(firstHeight, Map.of()));
+    }
+
+    private void inspectSegment() throws VerificationException {
+        HeightRange damage = archive.findDamagedRange(firstHeight);
+        if (damage != null && damage.firstHeight() <= getLastHeight()) {
+            SegmentManifest published = findPublishedManifest();
+            if (published == null) {
+                selectNextSegment();
+            } else {
+                repair.deferRepairsUpTo(getLastHeight());
+                adoptDamagedSegment(published, /* pollCount= */ 0);
+            }
+            return;
+        }
+        repair.deferRepairsUpTo(0);
+        BlockHeader successor = findSuccessor();
+        if (successor == null || isKnownToStay()) {
+            selectNextSegment();
+            return;
+        }
+        SegmentManifest published = findPublishedManifest();
+        if (published != null) {
+            startAdoption(published, successor.getPreviousHash());
+        } else if (mayUpload()) {
+            var upload = new SegmentUpload(archive, settings.store(), firstHeight, SegmentUpload.CHUNK_SIZE);
+            continueUpload(upload, successor.getPreviousHash());
+        } else {
+            selectNextSegment();
+        }
+    }
+
+    private void adoptDamagedSegment(SegmentManifest published, int pollCount) throws VerificationException {
+        BlockHeader successor = findSuccessor();
+        if (successor == null && pollCount < MAX_SUCCESSOR_POLL_COUNT) {
+            scheduleStep(SUCCESSOR_POLL_INTERVAL, () -> adoptDamagedSegment(published, pollCount + 1));
+        } else if (successor == null || isKnownToStay()) {
+            selectNextSegment();
+        } else {
+            startAdoption(published, successor.getPreviousHash());
+        }
+    }
+
+    private @Nullable SegmentManifest findPublishedManifest() {
+        return rejectedSegments.contains(firstHeight)
+                ? null
+                : SegmentAdoption.findPublishedManifest(archive, settings.store(), firstHeight);
+    }
+
+    /** Returns the header of the block after the segment, or null if that block awaits repair. */
+    private @Nullable BlockHeader findSuccessor() {
+        long height = getLastHeight() + 1;
+        ArchivedBlock block = archive.isDamaged(height) ? null : history.fetchBlock(height);
+        if (block == null) {
+            return null;
+        }
+        BlockHeader header = Certificates.getTrustedHeader(block.getCertificate());
+        endTimesMillis.put(firstHeight, header.getTimeMillis());
+        return header;
+    }
+
+    private boolean mayUpload() {
+        passHasUnpublishedSegment = true;
+        if (publicationWaitStartNanos == null) {
+            publicationWaitStartNanos = environment.getMonotonicNanos();
+        }
+        return owner.isLeader().getAsBoolean()
+                || environment.getMonotonicNanos() - publicationWaitStartNanos >= PUBLICATION_TIMEOUT.toNanos();
+    }
+
+    private void continueUpload(SegmentUpload upload, ByteString lastHeaderHash) throws VerificationException {
+        SegmentManifest manifest = upload.uploadNextChunk();
+        if (manifest == null) {
+            scheduleStep(STEP_INTERVAL, () -> continueUpload(upload, lastHeaderHash));
+        } else {
+            continueAdoption(createAdoption(manifest, lastHeaderHash));
+        }
+    }
+
+    private void startAdoption(SegmentManifest published, ByteString lastHeaderHash) throws VerificationException {
+        publicationWaitStartNanos = null;
+        continueAdoption(createAdoption(published, lastHeaderHash));
+    }
+
+    private SegmentAdoption createAdoption(SegmentManifest manifest, ByteString lastHeaderHash)
+            throws VerificationException {
+        settings.store().requireDistinctStores(owner.replicaId());
+        KeyHistory keys = KeyHistory.verify(
+                owner.federation(), owner.organizationId(), history.getKeyHistory(owner.organizationId()));
+        return new SegmentAdoption(archive, settings.store(), manifest, keys, lastHeaderHash);
+    }
+
+    private void continueAdoption(SegmentAdoption adoption) throws VerificationException {
+        if (!adoption.verifyBlocks(STEP_BYTES)) {
+            scheduleStep(STEP_INTERVAL, () -> continueAdoption(adoption));
+            return;
+        }
+        if (isAcknowledged(adoption.getEndSequences())) {
+            adoption.replaceLocalSegment();
+            unacknowledgedSegments.remove(firstHeight);
+            endTimesMillis.remove(firstHeight);
+            LOGGER.info("Offloaded a segment: first_height={} last_height={}", firstHeight, getLastHeight());
+        } else {
+            adoption.publishManifest();
+            unacknowledgedSegments.put(firstHeight, adoption.getEndSequences());
+            LOGGER.info("Keeping a segment until its messages are acknowledged: first_height={}", firstHeight);
+        }
+        rejectedSegments.remove(firstHeight);
+        lastFailure = "";
+        selectNextSegment();
+    }
+
+    /** A receiver can ask again for any message that it has not acknowledged, and must not depend on a store for it. */
+    private boolean isAcknowledged(Map<String, Long> endSequences) {
+        InboxState inbox = getChainState().getInboxState();
+        return endSequences.entrySet().stream()
+                .filter(end -> !end.getKey().equals(owner.organizationId()) && inbox.hasPeer(end.getKey()))
+                .allMatch(end -> inbox.getAcknowledgedCount(end.getKey()) >= end.getValue());
+    }
+
+    private boolean isRecent(long timeMillis) {
+        return getChainState().getTimeMillis() - timeMillis
+                < settings.localRetention().toMillis();
+    }
+
+    private ChainState getChainState() {
+        return Objects.requireNonNull(history.getChainState());
+    }
+
+    private long getLastHeight() {
+        return firstHeight + archive.getBlocksPerSegment() - 1;
+    }
+
+    /** A failure discards the segment's progress, so that a deletion always follows one uninterrupted verification. */
+    private void scheduleStep(Duration delay, Step step) {
+        executor.schedule(delay, () -> {
+            try {
+                step.run();
+            } catch (VerificationException | LostObjectException exception) {
+                reportFailure(exception);
+                settings.store().countError();
+                rejectSegment();
+                selectNextSegment();
+            } catch (CorruptBlockException exception) {
+                reportFailure(exception);
+                repair.readOrReport(exception.getHeight());
+                selectNextSegment();
+            } catch (StoreException | ApiException exception) {
+                reportFailure(exception);
+                endPass();
+            }
+        });
+    }
+
+    /** The next attempt uploads the local segment. If that fails too, the one after it waits. */
+    private void rejectSegment() {
+        if (!rejectedSegments.add(firstHeight)) {
+            rejectedSegments.remove(firstHeight);
+            retryTimesNanos.put(firstHeight, environment.getMonotonicNanos() + REJECTION_RETRY_DELAY.toNanos());
+        }
+    }
+
+    private void reportFailure(Exception exception) {
+        String failure = String.valueOf(exception.getMessage());
+        if (!failure.equals(lastFailure)) {
+            LOGGER.warn("Cannot offload a segment: first_height={} cause={}", firstHeight, failure);
+        }
+        lastFailure = failure;
+    }
+}

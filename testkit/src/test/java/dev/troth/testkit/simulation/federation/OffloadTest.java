@@ -1,0 +1,296 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.ledger.archive.BlockArchive.DIRECTORY_NAME;
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
+import dev.troth.node.replication.LogOptions;
+import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.ScrubArchiveRequest;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Full segments move to two stores, and clearing never depends on those. */
+class OffloadTest extends OffloadScenario {
+    private static final String MANIFEST_NAME = "blocks-0000000000000000001.manifest";
+
+    @Override
+    List<LogOptions> selectLogOptions(List<LogOptions> candidates) {
+        return candidates.subList(0, 1);
+    }
+
+    @Test
+    void replicasShareOneUploadAndServeTheSameReceipt() throws VerificationException {
+        Pledge before = call(getReplica(0), submit("old"));
+        configureStores();
+        waitUntilOffloaded();
+        restartReplicas();
+
+        Pledge after = call(getReplica(0), submit("old"));
+
+        assertThat(after.getReceipt().getMessage())
+                .isEqualTo(before.getReceipt().getMessage());
+        assertArchivesAreComplete();
+        assertThat(firstStore.objects.keySet())
+                .isEqualTo(secondStore.objects.keySet())
+                .filteredOn(key -> key.startsWith("org-2/0000000000000000001/"))
+                .hasSize(3);
+    }
+
+    @Test
+    void keepsSegmentsForTheLocalRetention() {
+        configureStores(Duration.ofMinutes(2), List.of(firstStore, secondStore));
+        assertNothingIsOffloaded();
+
+        simulation.runFor(Duration.ofMinutes(2));
+        appendBlocks(1);
+
+        waitUntilOffloaded();
+    }
+
+    @Test
+    void keepsSegmentsWhileOneStoreIsDown() {
+        secondStore.isDown = true;
+        configureStores();
+        assertNothingIsOffloaded();
+
+        secondStore.isDown = false;
+
+        waitUntilOffloaded();
+    }
+
+    @Test
+    void keepsSegmentsIfOneStoreDamagesOrDropsTheirChunks() {
+        // The probe and the manifest are smaller.
+        secondStore.writeFault =
+                content -> content.size() > 1_000 ? SimulatedObjectStore.flipLastByte(content) : content;
+        configureStores();
+        assertNothingIsOffloaded();
+
+        secondStore.writeFault = content -> content.size() > 1_000 ? null : content;
+        assertNothingIsOffloaded();
+    }
+
+    @Test
+    void keepsSegmentsIfBothStoresAreTheSame() {
+        configureStores(Duration.ZERO, List.of(firstStore, firstStore));
+
+        assertNothingIsOffloaded();
+    }
+
+    @Test
+    void keepsASegmentUntilThePeerAcknowledgesItsMessages() throws VerificationException {
+        call(home.findLeader(), openRound("late", 1, Duration.ofMinutes(10)));
+        simulation.runFor(ofMillis(500));
+        disconnectOrganizations();
+        var pledge = send(participant.findLeader(), submit("org-1:late", "unacknowledged", "org-2:plant"));
+        simulation.runFor(ofMillis(500));
+        long height = participant.getCertifiedHeight();
+        appendSegments(4);
+        configureStores();
+        simulation.runFor(ofSeconds(35));
+
+        assertThat(participant.getReplicas()).allSatisfy(replica -> {
+            assertThat(replica.getHistory().isOffloaded(height)).isFalse();
+            assertThat(replica.getHistory().isOffloaded(height + BLOCKS_PER_SEGMENT))
+                    .isTrue();
+        });
+
+        simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
+        waitUntilOffloaded();
+        assertThat(pledge).isDone();
+        assertArchivesAreComplete();
+    }
+
+    @Test
+    void restartsAndClearsWithoutCallingAStoreThatIsDown() {
+        rotateKeys();
+        appendSegments(3);
+        configureStores();
+        waitUntilOffloaded();
+        firstStore.isDown = true;
+        secondStore.isDown = true;
+        restartReplicas();
+        firstStore.callListener = () -> {
+            throw new AssertionError("clearing has called a store");
+        };
+
+        call(home.findLeader(), openRound("new", 1, ofSeconds(1)));
+        simulation.runFor(ofMillis(500));
+        call(getReplica(0), submit("org-1:new", "new", "org-2:plant"));
+        simulation.runFor(ofSeconds(2));
+
+        firstStore.callListener = () -> {};
+        assertThat(listEffectIds()).contains("org-2:new");
+        assertRefused(getReplica(0), submit("old"), ErrorCode.ERROR_CODE_UNAVAILABLE);
+        assertThatThrownBy(() -> getReplica(0).getHistory().readBlock(2))
+                .hasMessageContainingAll("height=2", "store=first: connection refused", "store=second");
+        assertThat(getReplica(0).getStatus().getDamagedBlockCount()).isZero();
+    }
+
+    @Test
+    void answersRecentRetriesWhileAnOldOneWaitsForAStore() {
+        configureStores();
+        waitUntilOffloaded();
+        call(home.findLeader(), openRound("new", 1, ofSeconds(20)));
+        simulation.runFor(ofMillis(500));
+        SimulatedReplica replica = getReplica(0);
+        call(replica, submit("org-1:new", "new", "org-2:plant"));
+        replica.getHistory().selectExecutor(2, Runnable::run);
+        replica.getMachine().stallThreads(name -> name.startsWith("history-"), ofSeconds(10));
+
+        var oldRetry = send(replica, submit("old"));
+        var recentRetry = send(replica, submit("org-1:new", "new", "org-2:plant"));
+        simulation.runFor(ofSeconds(1));
+
+        assertThat(recentRetry).isCompleted();
+        assertThat(oldRetry).isNotDone();
+        assertThat(await(oldRetry).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void readsTheOtherCopyAndTheScrubRepairsAWrongOne() throws VerificationException {
+        configureStores();
+        waitUntilOffloaded();
+        Map<String, ByteString> expected = new TreeMap<>(firstStore.objects);
+        firstStore.objects.replaceAll(
+                (key, content) -> key.contains("probe") ? content : SimulatedObjectStore.flipLastByte(content));
+        restartReplicas();
+        assertArchivesAreComplete();
+
+        ArchiveStatus status = scrubArchive(getReplica(0));
+
+        assertThat(status.getScrubComplete()).isTrue();
+        assertThat(status.getDamagedBlockCount()).isZero();
+        assertThat(firstStore.objects).isEqualTo(expected);
+    }
+
+    @Test
+    void scrubReportsAnOutageAndLostCopies() {
+        configureStores();
+        waitUntilOffloaded();
+        secondStore.isDown = true;
+        ArchiveStatus outage = scrubArchive(getReplica(0));
+        assertThat(outage.getScrubComplete()).isFalse();
+        assertThat(outage.getStoreError()).isEqualTo("store=second: connection refused");
+
+        secondStore.isDown = false;
+        firstStore.objects.keySet().removeIf(key -> key.startsWith("org-2/0000000000000000001/"));
+        secondStore.objects.replaceAll((key, content) ->
+                key.startsWith("org-2/0000000000000000001/") ? SimulatedObjectStore.flipLastByte(content) : content);
+        ArchiveStatus loss = scrubArchive(getReplica(0));
+
+        assertThat(loss.getDamagedBlockCount()).isEqualTo(BLOCKS_PER_SEGMENT);
+        assertThat(loss.getStoreError()).contains("missing or damaged in every store");
+        assertThatThrownBy(() -> getReplica(0).getHistory().readBlock(2))
+                .hasMessageContainingAll("is missing", "fails its SHA-256");
+    }
+
+    @Test
+    void emptyReplicaAdoptsTheSegmentsWithoutUploadingThem() throws VerificationException {
+        rotateKeys();
+        appendSegments(3);
+        configureStores();
+        waitUntilOffloaded();
+        Set<String> expectedKeys = new TreeSet<>(firstStore.objects.keySet());
+
+        restartFollower(machine -> machine.getStorage().erase());
+
+        waitUntilOffloaded();
+        assertArchivesAreComplete();
+        assertThat(firstStore.objects.keySet()).isEqualTo(expectedKeys);
+    }
+
+    @Test
+    void replicaWithoutStoresCopiesTheOffloadedBlocksFromTheOthers() throws VerificationException {
+        configureStores();
+        waitUntilOffloaded();
+
+        SimulatedReplica follower = restartFollower(machine -> {
+            machine.getStorage().erase();
+            machine.setOffloadSettings(null);
+        });
+        simulation.runFor(ofSeconds(20));
+
+        assertArchivesAreComplete();
+        assertThat(listFiles(follower, ".log")).contains(SEGMENT_NAME);
+    }
+
+    @Test
+    void groupThatLostItsStateExecutesTheOffloadedBlocks() throws VerificationException {
+        configureStores();
+        waitUntilOffloaded();
+
+        participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(machine -> {
+                    machine.crash();
+                    machine.getStorage().eraseStateStore();
+                }))
+                .toList()
+                .forEach(Runnable::run);
+        waitUntilReady(participant);
+
+        assertThat(listEffectIds()).containsExactly("org-2:old");
+        assertArchivesAreComplete();
+    }
+
+    @Test
+    void recoversFromADamagedManifest() throws VerificationException {
+        configureStores();
+        waitUntilOffloaded();
+
+        SimulatedReplica follower =
+                restartFollower(machine -> machine.getStorage().corruptByte(DIRECTORY_NAME, MANIFEST_NAME, 50));
+        waitUntilReady(participant);
+        assertThatThrownBy(() -> follower.getHistory().readBlock(2)).hasMessageContaining("missing or damaged");
+        simulation.runFor(ofSeconds(1));
+
+        waitUntilOffloaded();
+        assertArchivesAreComplete();
+    }
+
+    @Test
+    void uploadsADamagedSegmentOnlyAfterItsRepair() throws VerificationException {
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            // One block of another segment is damaged on each replica.
+            long firstHeight = 1 + (long) participant.getReplicas().indexOf(replica) * BLOCKS_PER_SEGMENT;
+            replica.getMachine()
+                    .getStorage()
+                    .corruptByte(DIRECTORY_NAME, "blocks-%019d.log".formatted(firstHeight), 5_000);
+        }
+
+        configureStores();
+
+        waitUntilOffloaded();
+        assertArchivesAreComplete();
+    }
+
+    private SimulatedReplica restartFollower(Consumer<SimulatedMachine> change) {
+        SimulatedReplica follower = findFollower();
+        Runnable restart = follower.beginOutage(SimulatedMachine::crash);
+        change.accept(follower.getMachine());
+        restart.run();
+        return follower;
+    }
+
+    private ArchiveStatus scrubArchive(SimulatedReplica replica) {
+        call(replica, service -> service.scrubArchive(ADMIN, ScrubArchiveRequest.getDefaultInstance()));
+        simulation.runFor(ofSeconds(2));
+        var request = ScrubArchiveRequest.newBuilder().setMaxAgeMillis(60_000).build();
+        return call(replica, service -> service.scrubArchive(ADMIN, request)).getArchive();
+    }
+}
