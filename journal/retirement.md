@@ -1,13 +1,40 @@
 # Retiring an organization
 
-A participant that hears nothing from a home cannot tell whether the home is gone, or has finalized the round and is cut off.
-So no timeout or vote may release a hold or report `ABORTED`. Each admin retires the organization instead. Its rounds become
-`ABANDONED`, which is no outcome, and their holds stay consumed.
+**Problem.** If a home never returned, its participants kept its rounds open and their holds in place for ever. A lost participant
+kept rounds from settling, held new rounds on its rules version, and made every peer's outbox grow.
 
-Every step is a message of the organization to itself. It therefore has an ordinary receipt, which clients verify, and one
-replica cannot invent an abandonment. An admission has such a receipt too, from which a running client learns the new keys.
+A participant that hears nothing cannot tell whether the home is gone, or has finalized the round and is cut off. Asking the others
+does not settle it, because the home may have told only its own plants.
 
-Members retire at different times, and one may have the outcome that another lacks. The one that abandons tells the round's
-audience, whose effects get the warning `PARTLY_ABANDONED`. Outcomes are not forwarded, or imported from the lost home's backup.
+| Option | Verdict |
+| --- | --- |
+| Release the hold after a timeout | Counts the capacity toward two finalized rounds. The model finds that (`ABANDONED_HOLD_RELEASED`, `ABANDONED_GRANT_RELEASED`) |
+| Release it when the window has ended | Useless: a hold restricts only its own window, and the energy must stay consumed |
+| Let the others vote the round aborted | Overrules an outcome that may be certified |
+| Forward the outcome from a member that has it | An `Outcome` lists only its receiver's pledges, so that member cannot say what another must do |
+| Import the home's messages from its backup | Needs a second path for slices, with the fork checks of the first. Not built |
+| **Each admin retires the organization** | People can know what no replica can. Its rounds become `ABANDONED`, which is no outcome, and their holds stay consumed |
 
-`RandomRetirementTest` retires an organization that keeps running, so the history checker sees what it really decided.
+## Design
+
+- Every step is a message of the organization to itself. It therefore has an ordinary receipt, which clients verify and a participant's
+  bundle includes, so one replica cannot invent an abandonment.
+- An admission has such a receipt too, from which a running client learns the new keys. The offline audit still takes keys only from the
+  federation file, because otherwise the audited organization could invent its peers.
+- The stream to a retired organization ends with `CLOSE`, on which that one retires the sender. Without it, a home that was wrongly retired
+  never tells the dependents of an abandoned pledge (`CLOSE_NOT_SENT`).
+- Members retire at different times, and one may have the outcome that another lacks. The round is then half-executed. The one that
+  abandons tells the audience, whose effects get the warning `PARTLY_ABANDONED`. **This is open.**
+
+## Testing
+
+The seeded tests, the simulation and the model all retire an organization that keeps running. A stopped one would hide what it decided.
+
+| Check | Finding |
+| --- | --- |
+| Spin, `retired-home` and `retired-owner`: 116,901 and 205,515 states | No violation. Five planted bugs are caught |
+| Faults planted in the audit's input | It had no check for an abandonment without a retirement, or for one that released its hold. It has both now |
+| The simulation's check of explanations | It assumed that a settled round of version 4 knows whether each effect was issued. A home that has retired the owner cannot know |
+| A participant's bundle | It can hold an outcome that arrived after the retirement and was ignored. Only the `Abandoned` message shows that |
+
+The simulation has no `leave`, which would have to wait for the workload's last window. `RetirementTest` and `FederationMembershipTest` cover it.

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RetirementTest extends Scenario {
@@ -87,6 +88,18 @@ class RetirementTest extends Scenario {
         EffectWarning warning = federation.getOrganization("east").warnings.getLast();
         assertThat(warning.getReason()).isEqualTo(WARNING_REASON_PARTLY_ABANDONED);
         assertThat(warning.getUnconfirmedOrganizationsList()).containsExactly("west");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void leavesARoundHalfExecutedIfOnlyOneMemberHasTheOutcome() {
+        finalizeWithoutReachingWest();
+
+        retireOrganization("west", "home");
+        federation.runFor(120_000);
+
+        assertThat(listEffects("east")).hasSize(1);
+        assertThat(listEffects("west")).isEmpty();
     }
 
     @Test
