@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from troth import Federation, VerificationError, verify_outcome, verify_pledge
+from troth.receipts import verify_abandonment, verify_admission
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "audit/src/test/fixtures/rules-1"
 
@@ -100,6 +101,16 @@ class PledgeReceiptTest(unittest.TestCase):
     def test_rejects_other_federation(self) -> None:
         self.federation.id = "other"
         self.assert_rejected("federation_id")
+
+    def test_rejects_pledge_receipt_as_abandonment_or_admission(self) -> None:
+        receipt = self.pledge["receipt"]
+        abandoned_round: Any = {"id": self.pledge["round_id"], "committed_kw": 0, "receipt": receipt}
+        with self.assertRaisesRegex(VerificationError, "proves no abandonment"):
+            verify_abandonment(self.federation, "a", abandoned_round)
+        with self.assertRaisesRegex(VerificationError, "not about an admission"):
+            verify_admission(self.federation, "a", receipt)
+        with self.assertRaisesRegex(VerificationError, "sender"):
+            verify_admission(self.federation, "b", receipt)
 
     def test_rejects_pledge_receipt_as_outcome(self) -> None:
         decided_round = copy.copy(self.pledge)

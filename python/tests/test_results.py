@@ -181,6 +181,12 @@ class ResultTest(unittest.TestCase):
         with self.assertRaisesRegex(VerificationError, "has no receipt"):
             self.client.get_round("org-01:r")
 
+    def test_never_returns_abandonment_without_receipt(self) -> None:
+        abandoned = {"id": "org-02:r", "status": "ABANDONED", "committed_kw": 0, "receipt_withheld": True}
+        self.set_replies((200, json.dumps(abandoned).encode()))
+        with self.assertRaises(VerificationError):
+            self.client.get_round("org-02:r")
+
     def test_pickles_unknown_result(self) -> None:
         error = UnknownResultError("timeout")
         self.assertEqual(str(pickle.loads(pickle.dumps(error))), str(error))

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.proto.Abandoned;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.Organization;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.StreamMessage;
@@ -87,5 +90,56 @@ class ReceiptCheckerTest {
         assertThatThrownBy(() -> checker.checkOutcome(
                         "org-01:peak", round.setCommittedKw(900).build()))
                 .hasMessageContaining("does not certify the reported outcome");
+    }
+
+    @Test
+    void acceptsOnlyTheAbandonmentThatItsOwnOrganizationCertified() {
+        var abandoned =
+                Abandoned.newBuilder().setHomeId("org-02").setTimeMillis(7).build();
+        Round round = createAbandonedRound(abandoned);
+        checker.checkOutcome("org-02:peak", round);
+
+        assertThat(List.of(
+                        round.toBuilder().clearReceipt().build(),
+                        round.toBuilder().setReceipt(home.certify(ACCEPTANCE)).build(),
+                        round.toBuilder().setCommittedKw(1).build(),
+                        round.toBuilder()
+                                .setStatus(RoundStatus.ROUND_STATUS_ABORTED)
+                                .build(),
+                        createAbandonedRound(
+                                abandoned.toBuilder().setHomeId("org-03").build()),
+                        createAbandonedRound(
+                                abandoned.toBuilder().setOutcomeKnown(true).build())))
+                .allSatisfy(forged -> assertThatThrownBy(() -> checker.checkOutcome("org-02:peak", forged))
+                        .isInstanceOf(InvalidReceiptException.class));
+        assertThatThrownBy(
+                        () -> new ReceiptChecker(home.createFederation(), "org-04").checkOutcome("org-02:peak", round))
+                .hasMessageContaining("it is from org-01, not from org-04");
+    }
+
+    @Test
+    void learnsOnlyTheMemberWhoseAdmissionItsOwnOrganizationCertified() {
+        Receipt admission = home.certify(
+                StreamMessage.newBuilder().setAdmitted(Organization.newBuilder().setId("org-03")));
+
+        assertThatThrownBy(() -> checker.addAdmittedMember("org-04", admission))
+                .hasMessageContaining("does not certify that admission");
+        assertThatThrownBy(() ->
+                        new ReceiptChecker(home.createFederation(), "org-02").addAdmittedMember("org-03", admission))
+                .hasMessageContaining("it is from org-01, not from org-02");
+        assertThat(checker.checkVerifiable("org-03:peak")).isNotNull();
+
+        checker.addAdmittedMember("org-03", admission);
+
+        assertThat(checker.checkVerifiable("org-03:peak")).isNull();
+    }
+
+    private Round createAbandonedRound(Abandoned abandoned) {
+        return Round.newBuilder()
+                .setId("org-02:peak")
+                .setStatus(RoundStatus.ROUND_STATUS_ABANDONED)
+                .setDecidedAtMillis(7)
+                .setReceipt(home.certify(StreamMessage.newBuilder().setAbandoned(abandoned)))
+                .build();
     }
 }
