@@ -22,12 +22,12 @@ replacement then remove them. No rule, certificate or format changes, and an aud
 
 ## Rejected
 
-These were judged by reading, and not built.
+Only the second was tried.
 
 | Option | Why not |
 | --- | --- |
 | Compare the cursors in peers' subscriptions, which also works with 0.3.0 | A count cannot tell the survivor's uncommitted block from another at that height. A deposed leader subscribes too |
-| Compare certified headers only | It would retire an organization whose survivor lacks only signatures |
+| Compare certified headers only | It would retire an organization whose survivor lacks only signatures. Planted in the simulation at 1,000 pledges a second, it refused 6 of 8 losses; the chosen comparison refused none |
 | Sign a new key set offline with the backed-up keys | It needs a second way to write a block and to change Raft's voters. It would spare the takeover of the lost addresses |
 | Ask the peers' APIs | That needs a token of each, and a port that only their clients reach |
 | Encrypt to a public key | Anyone could then produce a backup, with another `admin_token` in its configuration |
@@ -50,6 +50,7 @@ addresses meanwhile, and the key rotation sends every peer such a message, so th
   executed it on their own state with keys that form a majority of their epoch. Hence the refusal of abandoned disks.
 - Halting such a disk was wrong too. The second survivor of five can hear the new term from a restored replica just before the declaration reaches it.
 - Making only the survivor say that it is not current was not enough: a second survivor, or a restored backup, looks like a running majority.
+- A log that is as long as a restored archive need not contain it: a deposed leader's last blocks are uncommitted. That combination is refused.
 
 `declare-disk-intact` for empty disks still asks no peer, because the manual of 0.3.0 describes it. The wait reason now names `recover-site` first.
 

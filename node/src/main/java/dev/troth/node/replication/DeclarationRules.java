@@ -59,7 +59,22 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
                 return entry.getKey() + " has a more recent log. Run the command for that replica";
             }
         }
-        return findArchiveRefusal(/* acceptsDataLoss= */ true);
+        return recovery.hasLogWithCertifiedBlocks()
+                ? findUncomparedArchiveRefusal(ownState)
+                : findArchiveRefusal(/* acceptsDataLoss= */ true);
+    }
+
+    /** The end of a log can be uncommitted, and then differ from the certified blocks that a restored backup has at those heights. */
+    private @Nullable String findUncomparedArchiveRefusal(RaftReplicaState ownState) {
+        return recovery.getStates().entrySet().stream()
+                .filter(entry -> entry.getValue().getCertifiedHeight()
+                        > Math.max(entry.getValue().getLastLogHeight(), ownState.getCertifiedHeight()))
+                .map(entry -> "the archive of " + entry.getKey() + " has blocks above certified_height="
+                        + ownState.getCertifiedHeight()
+                        + ", which may differ from this replica's log. Restart one of the two"
+                        + " with an empty data directory, keep its former one, and run the command for the other")
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns why the organization's history cannot begin, or null if it can, or has begun on this authorization. */

@@ -105,22 +105,7 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
 
     @Test
     void refusesIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight() {
-        survivor = participant.findLeader();
-        pair = participant.getReplicas().stream()
-                .filter(replica -> !replica.equals(survivor))
-                .toList();
-        // Only its Raft messages are lost, so it confirms the time and appends blocks that no follower gets.
-        network.setFrameInterceptor(
-                (sender, _, frame) -> sender.equals(survivor.getMachine()) && isOnChannel(frame, GroupChannel.RAFT)
-                        ? List.of()
-                        : List.of(frame));
-        for (int index = 0; index < 30; index++) {
-            var _ = send(survivor, putResource("uncommitted-" + index));
-            simulation.runFor(ofMillis(10));
-        }
-        network.isolate(List.of(survivor.getMachine()));
-        network.setFrameInterceptor((_, _, frame) -> List.of(frame));
-        simulation.runFor(ofSeconds(5));
+        appendUncommittedBlocksAtSurvivor();
         call(pair.getFirst(), submit("other-branch"));
         losePair();
         restorePair();
@@ -136,22 +121,25 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     @Test
     void continuesFromARestoredBackupThatHasThePeersBlock() {
         sendPledgeWithoutSurvivor();
-        simulation.runFor(ofSeconds(1));
-        SimulatedStorage.Snapshot snapshot =
-                pair.getFirst().getMachine().getStorage().takeSnapshot();
-        losePair();
-        restorePair();
-        SimulatedReplica holder = restored.getFirst();
-        Runnable restart = holder.beginOutage(SimulatedMachine::losePower);
-        SimulatedStorage storage = holder.getMachine().getStorage();
-        storage.restoreSnapshot(snapshot);
-        DiskFaults.deleteFiles(storage, "raft");
-        DiskFaults.deleteFiles(storage, "membership");
-        storage.eraseStateStore();
-        restart.run();
-        simulation.runFor(ofSeconds(5));
+        SimulatedReplica holder = restorePairWithBackup();
         assertRefusal(survivor, holder.getId() + " first");
 
+        await(recoverSite(holder));
+
+        assertThatPledgesClear();
+    }
+
+    @Test
+    void refusesALogWhoseUncommittedBlocksMayContradictARestoredBackup() {
+        appendUncommittedBlocksAtSurvivor();
+        call(pair.getFirst(), putResource("only-in-the-backup"));
+        SimulatedReplica holder = restorePairWithBackup();
+        assertRefusal(survivor, "the archive of " + holder.getId() + " has blocks above");
+
+        Runnable restart = survivor.beginOutage(SimulatedMachine::crash);
+        survivor.getMachine().getStorage().erase();
+        restart.run();
+        simulation.runFor(ofSeconds(5));
         await(recoverSite(holder));
 
         assertThatPledgesClear();
@@ -338,6 +326,44 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThat(restored)
                 .allSatisfy(replica ->
                         assertThat(replica.getStatus().getWaitReason()).contains("recover-site"));
+    }
+
+    private void appendUncommittedBlocksAtSurvivor() {
+        survivor = participant.findLeader();
+        pair = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(survivor))
+                .toList();
+        // Only its Raft messages are lost, so it confirms the time and appends blocks that no follower gets.
+        network.setFrameInterceptor(
+                (sender, _, frame) -> sender.equals(survivor.getMachine()) && isOnChannel(frame, GroupChannel.RAFT)
+                        ? List.of()
+                        : List.of(frame));
+        for (int index = 0; index < 30; index++) {
+            var _ = send(survivor, putResource("uncommitted-" + index));
+            simulation.runFor(ofMillis(10));
+        }
+        network.isolate(List.of(survivor.getMachine()));
+        network.setFrameInterceptor((_, _, frame) -> List.of(frame));
+        simulation.runFor(ofSeconds(5));
+    }
+
+    /** Returns the new machine that has the archive of a lost one. */
+    private SimulatedReplica restorePairWithBackup() {
+        simulation.runFor(ofSeconds(1));
+        SimulatedStorage.Snapshot snapshot =
+                pair.getFirst().getMachine().getStorage().takeSnapshot();
+        losePair();
+        restorePair();
+        SimulatedReplica holder = restored.getFirst();
+        Runnable restart = holder.beginOutage(SimulatedMachine::losePower);
+        SimulatedStorage storage = holder.getMachine().getStorage();
+        storage.restoreSnapshot(snapshot);
+        DiskFaults.deleteFiles(storage, "raft");
+        DiskFaults.deleteFiles(storage, "membership");
+        storage.eraseStateStore();
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+        return holder;
     }
 
     private void sendPledgeWithoutSurvivor() {
