@@ -199,7 +199,7 @@ final class StreamReceiver {
     @Nullable
     ReceptionReport createReceptionReport(String sender) {
         ReceivedStream stream = streams.get(sender);
-        return stream == null || stopped
+        return stream == null || stopped || context.getRetirements().isRetired(sender)
                 ? null
                 : stream.createReceptionReport(context.getInboxState().getReceivedCount(sender));
     }

@@ -14,6 +14,8 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReceptionReport;
+import dev.troth.proto.Retirement;
+import dev.troth.proto.RetirementState;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import java.util.List;
@@ -54,9 +56,14 @@ public record SiteRecovery(
                                 + " this replica with a file that omits it");
             }
         }
+        // Lost blocks can still have sent an outcome to a peer that is only RETIRING.
+        List<String> retiredIds = peers.listRetirements().stream()
+                .filter(retirement -> retirement.getState() == RetirementState.RETIREMENT_STATE_RETIRED)
+                .map(Retirement::getId)
+                .toList();
         return inbox.getFederation().getOrganizationsList().stream()
                 .map(Organization::getId)
-                .filter(inbox::hasPeer)
+                .filter(id -> inbox.hasPeer(id) && !retiredIds.contains(id))
                 .toList();
     }
 
@@ -78,8 +85,9 @@ public record SiteRecovery(
         if (!silentIds.isEmpty()) {
             throw createRefusal(
                     String.join(", ", silentIds) + " did not confirm what it has received, and may hold a block that"
-                            + " this replica lacks. A peer needs a majority, release 0.4.0 or later, and a direct link from this replica to"
-                            + " its leader. If it can never answer, the other organizations must run `troth organization retire`");
+                            + " this replica lacks. A peer answers if it has a majority, runs release 0.4.0 or later, has not retired this"
+                            + " organization, and its leader is directly reachable. If it never will, the other organizations must run"
+                            + " `troth organization retire`");
         }
         Map<String, BlockHeader> headers = new TreeMap<>();
         reports.forEach((peerId, report) -> {

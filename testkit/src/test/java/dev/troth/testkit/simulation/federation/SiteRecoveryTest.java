@@ -18,6 +18,7 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedNetwork;
 import dev.troth.testkit.simulation.SimulatedStorage;
@@ -162,6 +163,27 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         await(recoverSite(survivor));
 
         assertThatPledgesClear();
+    }
+
+    @Test
+    void refusesOnceAPeerHasRetiredTheOrganization() {
+        losePair();
+        retireOrganization(home, participant);
+        restorePair();
+
+        assertRefusal(survivor, "org-1 did not confirm what it has received", "has not retired this organization");
+    }
+
+    @Test
+    void asksNoRetiredPeer() {
+        home.getReplicas().forEach(SimulatedReplica::decommission);
+        retireOrganization(participant, home);
+        losePair();
+        restorePair();
+
+        await(recoverSite(survivor));
+
+        waitUntilRecovered();
     }
 
     @Test
@@ -364,6 +386,16 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         restart.run();
         simulation.runFor(ofSeconds(5));
         return holder;
+    }
+
+    private void retireOrganization(SimulatedOrganization organization, SimulatedOrganization lost) {
+        var request = RetireOrganizationRequest.newBuilder()
+                .setId(lost.getId())
+                .setReason("lost")
+                .setForce(true)
+                .build();
+        call(organization.findLeader(), service -> service.retireOrganization(ADMIN, request));
+        simulation.runFor(ofSeconds(10));
     }
 
     private void sendPledgeWithoutSurvivor() {
