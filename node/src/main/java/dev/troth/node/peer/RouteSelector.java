@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
  * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
+ * So has a light stream on whose route a queue grows, because the narrow link may be one machine's.
  *
  * <p>Durations are sums of ticks, so a pause of this replica does not count as the peer's silence.
  */
@@ -59,6 +60,9 @@ final class RouteSelector {
     /** A proxied route stays as the standby for this long after a direct one returns, in case that one is intermittent. */
     private static final long PROXY_HOLD_MILLIS = 5_000;
 
+    /** A light stream keeps a standby for this long after a queue has last grown on its route. */
+    private static final long QUEUED_HOLD_MILLIS = 3_000;
+
     /** For TCP, TLS and the first request. */
     private static final int CONNECT_ROUND_TRIPS = 3;
 
@@ -77,6 +81,7 @@ final class RouteSelector {
     private @Nullable RelayTrial relayTrial;
     private long standbyDelayMillis;
     private long standbyHoldMillis;
+    private long queuedHoldMillis;
     private int standbyFailureCount;
     private long unhealthyMillis;
     private long proxiedMillis;
@@ -121,6 +126,7 @@ final class RouteSelector {
         }
         relayProbeDelayMillis -= elapsedMillis;
         proxiedMillis = active != null && active.getKind() == RouteKind.PROXIED ? proxiedMillis + elapsedMillis : 0;
+        queuedHoldMillis -= elapsedMillis;
         proxyProbeDelayMillis -= elapsedMillis;
         standbyDelayMillis -= elapsedMillis;
         standbyHoldMillis -= elapsedMillis;
@@ -282,6 +288,14 @@ final class RouteSelector {
                     .filter(other -> !other.isPreferredTo(subscription))
                     .toList()
                     .forEach(this::cancel);
+        }
+    }
+
+    /** Call it for each response to {@code subscription}. */
+    void detectQueue(Subscription subscription, boolean isPeriodicHeartbeat) {
+        long intervalMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis();
+        if (subscription.queue.recordFrame(isPeriodicHeartbeat, intervalMillis) && subscription.equals(active)) {
+            queuedHoldMillis = QUEUED_HOLD_MILLIS;
         }
     }
 
@@ -485,9 +499,7 @@ final class RouteSelector {
                 standby = null;
                 standbyFailureCount = 0;
             }
-        } else if (standbyDelayMillis <= 0
-                && (congestion.isCongested() || !congestion.hasSharedBottleneck())
-                && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : stream.needsStandby())) {
+        } else if (standbyDelayMillis <= 0 && mayStartStandby()) {
             standbyDelayMillis = Math.clamp(3 * congestedMillis, STANDBY_RETRY_MILLIS, MAX_TRIAL_INTERVAL_MILLIS);
             List<ReplicaLink> candidates = links.listStandbyLinks(activeLink).stream()
                     .filter(this::isUnused)
@@ -498,8 +510,19 @@ final class RouteSelector {
         }
     }
 
+    private boolean mayStartStandby() {
+        if (congestion.isCongested()) {
+            return congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS || (isQueued() && standbyFailureCount == 0);
+        }
+        return !congestion.hasSharedBottleneck() && needsStandby();
+    }
+
     private boolean needsStandby() {
-        return stream.needsStandby() || congestion.isCongested();
+        return stream.needsStandby() || isQueued() || congestion.isCongested();
+    }
+
+    private boolean isQueued() {
+        return queuedHoldMillis > 0 && stream.isLight();
     }
 
     private boolean hasStandbyFailed(Subscription subscription) {
