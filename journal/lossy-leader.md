@@ -19,3 +19,5 @@ retransmission delays. That passed in the simulation, but only without jitter, a
 [bandwidth measurement](handovers-on-equal-links.md) of the same commit.
 
 **Test.** `LossyLeaderKnownIssueTest.leaderThatLosesPacketsKeepsLeadingAndDelaysWrites` is an expected failure.
+
+A later [health measure](replica-health.md) replaced such a leader, but was not adopted.
