@@ -46,7 +46,7 @@
 [lagging-follower-is-ready](lagging-follower-is-ready.md), [leader-failover](leader-failover.md), [leader-uplink](leader-uplink.md),
 [lossy-leader](lossy-leader.md), [microraft-integration](microraft-integration.md), [narrow-leader-link](narrow-leader-link.md),
 [probe-decreases-commit-index](probe-decreases-commit-index.md), [reads-through-the-leader](reads-through-the-leader.md),
-[replica-pipeline](replica-pipeline.md), [snapshot-over-long-round-trip](snapshot-over-long-round-trip.md),
+[replica-health](replica-health.md), [replica-pipeline](replica-pipeline.md), [snapshot-over-long-round-trip](snapshot-over-long-round-trip.md),
 [stale-rejection-logs-an-error](stale-rejection-logs-an-error.md), [stalled-disk-readiness](stalled-disk-readiness.md),
 [stalled-leader-store](stalled-leader-store.md), [sudden-round-trip-increase](sudden-round-trip-increase.md), [uncertified-stall](uncertified-stall.md)
 

@@ -1,4 +1,4 @@
-# A leader that loses packets keeps leading (open)
+# A leader that loses packets keeps leading
 
 **Found by** a model that measured the latency of single faults.
 
@@ -18,4 +18,4 @@ or 700 ms without a majority's acknowledgement.
 retransmission delays. That passed in the simulation, but only without jitter, and never ran on real processes. It was undone with the
 [bandwidth measurement](handovers-on-equal-links.md) of the same commit.
 
-**Test.** `LossyLeaderKnownIssueTest.leaderThatLosesPacketsKeepsLeadingAndDelaysWrites` is an expected failure.
+**Later fixed** by the [health reports](replica-health.md). Test: `LossyLeaderTest`.

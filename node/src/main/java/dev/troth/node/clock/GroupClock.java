@@ -156,17 +156,6 @@ public final class GroupClock {
         return timeMillis.isEmpty() ? 0 : environment.getWallMillis() - timeMillis.getAsLong();
     }
 
-    /** Returns the last round trip to each replica whose reply is at most one sample interval older than the latest. */
-    public synchronized Map<String, Duration> getRoundTrips() {
-        Map<String, Duration> roundTrips = new TreeMap<>();
-        lastSamples.forEach((senderId, sample) -> {
-            if (lastReplyNanos - sample.replyNanos() <= SAMPLE_INTERVAL.toNanos()) {
-                roundTrips.put(senderId, Duration.ofNanos(sample.replyNanos() - sample.requestNanos()));
-            }
-        });
-        return roundTrips;
-    }
-
     public boolean isOutlier() {
         return !isAgreeing(getSkewMillis(), 0);
     }

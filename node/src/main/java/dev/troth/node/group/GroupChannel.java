@@ -16,7 +16,8 @@ public enum GroupChannel {
     /** Each message is a certificate that ends a key epoch. It is also accepted from a revoked replica. */
     KEY_HISTORY(12),
     MEMBERSHIP(20),
-    STATE_TRANSFER(21);
+    STATE_TRANSFER(21),
+    HEALTH(22);
 
     private final int code;
 

@@ -22,6 +22,7 @@ final class PeerContext {
     private final KeySet initialKeySet;
     private final SpareConnections spareConnections;
     private final PeerDirectory directory;
+    private final HealthNotices healthNotices;
     private volatile @Nullable ChainState chainState;
 
     PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
@@ -29,6 +30,7 @@ final class PeerContext {
         this.organizationId = organizationId;
         this.replicaId = replicaId;
         this.directory = new PeerDirectory(federation);
+        this.healthNotices = new HealthNotices(environment::getMonotonicNanos);
         this.spareConnections = new SpareConnections(environment.getNetwork());
         this.initialInboxState = InboxState.create(federation, organizationId);
         this.initialKeySet = Objects.requireNonNull(
@@ -108,6 +110,10 @@ final class PeerContext {
     /** Returns the latest members that {@code peerId} has certified. */
     List<Member> listPeerMembers(String peerId) {
         return directory.selectLatest(peerId, getInboxState().getKeySet(peerId)).getMembersList();
+    }
+
+    HealthNotices getHealthNotices() {
+        return healthNotices;
     }
 
     SpareConnections getSpareConnections() {

@@ -23,6 +23,7 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
+import dev.troth.proto.HealthNotice;
 import dev.troth.proto.Member;
 import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
@@ -32,6 +33,7 @@ import dev.troth.proto.StreamRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerStreams implements Projection {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerStreams.class);
     private static final int MAX_KEY_HISTORY_BYTES = 1 << 20;
+    private static final int MAX_NOTICES_PER_TICK = 4;
 
     private final PeerContext context;
     private final GroupLinks links;
@@ -67,7 +70,11 @@ public final class PeerStreams implements Projection {
     /** On the monotonic clock, by sender. Confined to the sending executor. */
     private final Map<String, Long> lastFlushNanos = new HashMap<>();
 
+    /** By peer, since the last tick. */
+    private final Map<String, Integer> noticeCounts = new ConcurrentHashMap<>();
+
     private volatile boolean hasCompleteCopy;
+    private HealthNotice ownNotice = HealthNotice.getDefaultInstance();
     private int sparePeerIndex;
     private long tickCount;
 
@@ -166,10 +173,12 @@ public final class PeerStreams implements Projection {
         return current == null ? List.of() : current.getSlices().take(maxBytes);
     }
 
-    /** Returns whether a slice of some stream has been arriving for longer than an uncongested route needs. */
-    public boolean hasCongestedStream() {
-        StreamReceiver current = receiver.get();
-        return current != null && current.hasCongestedStream();
+    /** Tells the peers which of this organization's replicas they should not subscribe to. */
+    public void setUnhealthyIds(List<String> replicaIds) {
+        sendExecutor.execute(() -> {
+            ownNotice = HealthNotice.newBuilder().addAllUnhealthyIds(replicaIds).build();
+            server.sendHealthNotice(ownNotice);
+        });
     }
 
     /** Returns the recent rate of all connections on which this replica receives streams without a proxy. */
@@ -290,8 +299,12 @@ public final class PeerStreams implements Projection {
                     .getConflictsByPeer()
                     .forEach((peerId, conflict) -> report.putDisputedCertificates(peerId, conflict.getFirst()));
             rollbackDetector.checkSuspensions();
+            if (ownNotice.getUnhealthyIdsCount() > 0) {
+                server.sendHealthNotice(ownNotice);
+            }
         }
         broadcastReport(report);
+        noticeCounts.clear();
         group.onTick(!hasCompleteCopy);
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
@@ -313,7 +326,24 @@ public final class PeerStreams implements Projection {
             List<Member> members = context.listPeerMembers(peerId);
             context.getSpareConnections()
                     .openSpare(
-                            peerId, members.get(context.getFirstMemberIndex(context.getReplicaId()) % members.size()));
+                            peerId,
+                            members.get(context.getFirstMemberIndex(context.getReplicaId()) % members.size()),
+                            notice -> forwardNotice(peerId, notice));
+        }
+    }
+
+    private void forwardNotice(String peerId, HealthNotice notice) {
+        if (noticeCounts.merge(peerId, 1, Integer::sum) <= MAX_NOTICES_PER_TICK) {
+            applyNotice(peerId, notice);
+            broadcastReport(GroupReport.newBuilder().putHealthNotices(peerId, notice));
+        }
+    }
+
+    private void applyNotice(String peerId, HealthNotice notice) {
+        context.getHealthNotices().recordNotice(peerId, notice);
+        StreamReceiver current = receiver.get();
+        if (current != null) {
+            receiveExecutor.execute(() -> current.probeRoutes(peerId));
         }
     }
 
@@ -340,6 +370,7 @@ public final class PeerStreams implements Projection {
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
         group.onReport(senderId, report);
+        report.getHealthNoticesMap().forEach(this::applyNotice);
         report.getConfirmedRotations()
                 .getFingerprintsMap()
                 .forEach(rollbackDetector.getConfirmations()::recordConfirmation);

@@ -112,8 +112,11 @@ final class ReceivedStream {
 
     /** Returns whether the stream is distant enough to gain from a second route, and light enough to afford one. */
     boolean needsStandby() {
-        return sustainedRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS
-                && bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
+        return sustainedRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS && isLight();
+    }
+
+    boolean isLight() {
+        return bytesPerSecond <= MAX_STANDBY_BYTES_PER_SECOND;
     }
 
     /** Returns whether the last heartbeat of {@code subscription} reported messages that have not arrived. */
@@ -201,6 +204,9 @@ final class ReceivedStream {
         }
         subscription.onResponse();
         subscription.silentMillis = 0;
+        routes.detectQueue(
+                subscription,
+                response.hasHeartbeat() && !response.getHeartbeat().hasRequestNanos());
         try {
             if (response.hasHeartbeat()) {
                 verifySlices(subscription);

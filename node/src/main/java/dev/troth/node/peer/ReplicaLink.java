@@ -4,6 +4,8 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.proto.Member;
 import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +78,14 @@ final class ReplicaLink {
         if (current == null) {
             current = new OpenConnection();
         }
-        if (current.connection.getQueuedBytes() < MAX_QUEUED_REQUEST_BYTES) {
-            current.connection.send(request.toByteString());
+        if (current.opened) {
+            current.send(request);
+        } else if (request.getCancel()) {
+            // The sender would serve the subscription after the handshake, and only then read its cancellation.
+            current.pendingRequests.removeIf(pending -> pending.getSubscriptionId() == request.getSubscriptionId());
+        } else {
+            current.pendingRequests.add(request);
         }
-        current.awaitingAnswer |= !request.getCancel() && request.getSender().equals(organizationId);
     }
 
     /** Counts a fragment of a cancelled subscription. */
@@ -158,6 +164,7 @@ final class ReplicaLink {
     private final class OpenConnection implements FrameListener.Handler<StreamResponse> {
         final Connection connection;
         final PartialFrameDetector partialFrames = new PartialFrameDetector();
+        final List<StreamRequest> pendingRequests = new ArrayList<>();
         boolean opened;
         boolean awaitingAnswer;
         long handshakeMillis;
@@ -176,9 +183,18 @@ final class ReplicaLink {
                     : receiver.getTunnels().connect(proxyId, organizationId, member, listener);
         }
 
+        void send(StreamRequest request) {
+            if (connection.getQueuedBytes() < MAX_QUEUED_REQUEST_BYTES) {
+                connection.send(request.toByteString());
+            }
+            awaitingAnswer |= !request.getCancel() && request.getSender().equals(organizationId);
+        }
+
         @Override
         public void onOpened() {
             opened = true;
+            pendingRequests.forEach(this::send);
+            pendingRequests.clear();
             // The handshakes took two round trips, and an answer needs one.
             setSilenceTimeout(Math.max(silenceTimeoutMillis, handshakeMillis));
         }

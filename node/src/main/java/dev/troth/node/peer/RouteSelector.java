@@ -59,6 +59,9 @@ final class RouteSelector {
     /** A proxied route stays as the standby for this long after a direct one returns, in case that one is intermittent. */
     private static final long PROXY_HOLD_MILLIS = 5_000;
 
+    /** A light stream keeps a standby for this long after a queue has last grown on its route. */
+    private static final long QUEUED_HOLD_MILLIS = 3_000;
+
     /** For TCP, TLS and the first request. */
     private static final int CONNECT_ROUND_TRIPS = 3;
 
@@ -77,6 +80,7 @@ final class RouteSelector {
     private @Nullable RelayTrial relayTrial;
     private long standbyDelayMillis;
     private long standbyHoldMillis;
+    private long queuedHoldMillis;
     private int standbyFailureCount;
     private long unhealthyMillis;
     private long proxiedMillis;
@@ -124,13 +128,30 @@ final class RouteSelector {
         proxyProbeDelayMillis -= elapsedMillis;
         standbyDelayMillis -= elapsedMillis;
         standbyHoldMillis -= elapsedMillis;
-        probeDirectRoutes();
-        probeProxies();
+        queuedHoldMillis -= elapsedMillis;
+        probeRoutes();
         updateStandby();
         updateRelayTrial(elapsedMillis);
         if (unhealthyMillis >= RELAY_DELAY_MILLIS || (hasOverdueRelay() && relayTrial == null)) {
             probeRelay();
         }
+    }
+
+    /** Subscribes to the routes that could be better than the active one. */
+    void probeRoutes() {
+        probeDirectRoutes();
+        probeProxies();
+    }
+
+    private boolean needsReplacement(Subscription subscription) {
+        return stalls.isStalled(subscription) || isReportedUnhealthy(subscription);
+    }
+
+    private boolean isReportedUnhealthy(Subscription subscription) {
+        return !subscription.relayed
+                && receiver.getContext()
+                        .getHealthNotices()
+                        .isUnhealthy(sender, subscription.link.getMember().getId());
     }
 
     private boolean hasOverdueRelay() {
@@ -241,7 +262,8 @@ final class RouteSelector {
             if (!stream.hasBacklog(subscription)) {
                 stalls.onBacklogDrained();
             }
-        } else if (stalls.hasFailed(subscription) && unhealthyMillis < RELAY_DELAY_MILLIS) {
+        } else if ((stalls.hasFailed(subscription) && unhealthyMillis < RELAY_DELAY_MILLIS)
+                || (isReportedUnhealthy(subscription) && isHealthy() && active != null && !stalls.isStalled(active))) {
             return;
         }
         if (!isWorking(subscription)) {
@@ -252,7 +274,7 @@ final class RouteSelector {
             probeDirectRoutes();
             return;
         }
-        if (active == null || !isHealthy() || stalls.isStalled(active)) {
+        if (active == null || !isHealthy() || needsReplacement(active)) {
             activateRoute(subscription);
         } else if (hasOverdueRelay()) {
             replaceOverdueRelay(active, subscription);
@@ -275,13 +297,25 @@ final class RouteSelector {
         unhealthyMillis = 0;
         if (subscription.equals(active)
                 && subscriptions.size() > 1
-                && !stalls.isStalled(subscription)
+                && !needsReplacement(subscription)
                 && !hasOverdueRelay()) {
             subscriptions.stream()
                     .filter(other -> !other.equals(subscription) && !other.equals(standby))
                     .filter(other -> !other.isPreferredTo(subscription))
                     .toList()
                     .forEach(this::cancel);
+        }
+    }
+
+    /** Call it for each response to {@code subscription}. */
+    void detectQueue(Subscription subscription, boolean isPeriodicHeartbeat) {
+        PeerContext context = receiver.getContext();
+        if (subscription.equals(active)
+                && subscription.queue.recordFrame(
+                        context.getEnvironment().getMonotonicNanos(),
+                        isPeriodicHeartbeat,
+                        context.getSettings().getHeartbeatIntervalMillis())) {
+            queuedHoldMillis = QUEUED_HOLD_MILLIS;
         }
     }
 
@@ -426,7 +460,7 @@ final class RouteSelector {
     private boolean hasRoute(RouteKind kind) {
         return active != null
                 && active.getKind().compareTo(kind) <= 0
-                && !stalls.isStalled(active)
+                && !needsReplacement(active)
                 && (isHealthy() || (!active.hasHeartbeat() && !isSilent(active)));
     }
 
@@ -487,7 +521,7 @@ final class RouteSelector {
             }
         } else if (standbyDelayMillis <= 0
                 && (congestion.isCongested() || !congestion.hasSharedBottleneck())
-                && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : stream.needsStandby())) {
+                && (congestion.isCongested() ? congestedMillis >= MIN_TRIAL_INTERVAL_MILLIS : needsStandby())) {
             standbyDelayMillis = Math.clamp(3 * congestedMillis, STANDBY_RETRY_MILLIS, MAX_TRIAL_INTERVAL_MILLIS);
             List<ReplicaLink> candidates = links.listStandbyLinks(activeLink).stream()
                     .filter(this::isUnused)
@@ -499,7 +533,7 @@ final class RouteSelector {
     }
 
     private boolean needsStandby() {
-        return stream.needsStandby() || congestion.isCongested();
+        return stream.needsStandby() || (queuedHoldMillis > 0 && stream.isLight()) || congestion.isCongested();
     }
 
     private boolean hasStandbyFailed(Subscription subscription) {

@@ -1,18 +1,31 @@
 package dev.troth.node.peer;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Network;
+import dev.troth.proto.HealthNotice;
 import dev.troth.proto.Member;
+import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's idle connections, one for each peer. Once elected, or as the leader's proxy, it uses them without a TCP or TLS handshake.
- * Thread-safe.
+ * Until then they carry the peers' health notices. Thread-safe.
  */
 final class SpareConnections {
+    private static final int MAX_NOTICE_BYTES = 1 << 10;
+    private static final ByteString WATCH_REQUEST = StreamRequest.newBuilder()
+            .setCancel(true)
+            .setWatchesHealth(true)
+            .build()
+            .toByteString();
+
     private final Network network;
     private final Map<String, Spare> sparesByOrganization = new HashMap<>();
 
@@ -21,10 +34,10 @@ final class SpareConnections {
     }
 
     /** Opens a spare connection to {@code member} unless there is one, and closes any to another member. */
-    synchronized void openSpare(String organizationId, Member member) {
+    synchronized void openSpare(String organizationId, Member member, Consumer<HealthNotice> noticeListener) {
         Spare spare = sparesByOrganization.get(organizationId);
         if (spare == null || !spare.member.equals(member)) {
-            sparesByOrganization.put(organizationId, new Spare(organizationId, member));
+            sparesByOrganization.put(organizationId, new Spare(organizationId, member, noticeListener));
             if (spare != null) {
                 spare.connection.close();
             }
@@ -56,19 +69,35 @@ final class SpareConnections {
         sparesByOrganization.values().remove(spare);
     }
 
+    private static Optional<HealthNotice> parseNotice(ByteString frame) {
+        if (frame.size() > MAX_NOTICE_BYTES) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(StreamResponse.parseFrom(frame))
+                    .filter(StreamResponse::hasHealthNotice)
+                    .map(StreamResponse::getHealthNotice);
+        } catch (InvalidProtocolBufferException _) {
+            return Optional.empty();
+        }
+    }
+
     private final class Spare implements Connection.Listener {
         final Member member;
+        final Consumer<HealthNotice> noticeListener;
         final Connection connection;
         volatile boolean opened;
         volatile Connection.@Nullable Listener delegate;
 
-        Spare(String organizationId, Member member) {
+        Spare(String organizationId, Member member, Consumer<HealthNotice> noticeListener) {
             this.member = member;
+            this.noticeListener = noticeListener;
             connection = network.connect(organizationId, member.getId(), member.getPeerAddress(), this);
         }
 
         @Override
         public void onOpened(Connection source) {
+            source.send(WATCH_REQUEST);
             opened = true;
         }
 
@@ -76,8 +105,8 @@ final class SpareConnections {
         public void onFrame(Connection source, ByteString frame) {
             Connection.Listener listener = delegate;
             if (listener == null) {
-                // A correct peer sends nothing before a subscription.
-                source.close();
+                // A correct peer sends nothing else before a subscription.
+                parseNotice(frame).ifPresentOrElse(noticeListener, source::close);
             } else {
                 listener.onFrame(source, frame);
             }

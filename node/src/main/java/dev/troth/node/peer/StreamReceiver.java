@@ -194,6 +194,13 @@ final class StreamReceiver {
         }
     }
 
+    void probeRoutes(String sender) {
+        ReceivedStream stream = streams.get(sender);
+        if (stream != null && !stopped) {
+            stream.getRoutes().probeRoutes();
+        }
+    }
+
     void onLinkDrained(ReplicaLink link) {
         ReceivedStream stream = streams.get(link.getOrganizationId());
         if (stream != null && !stopped) {

@@ -9,9 +9,11 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.HealthNotice;
 import dev.troth.proto.Member;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
 import dev.troth.protocol.json.InputErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,6 +110,15 @@ final class StreamServer {
         }
     }
 
+    void sendHealthNotice(HealthNotice notice) {
+        ByteString frame =
+                StreamResponse.newBuilder().setHealthNotice(notice).build().toByteString();
+        clients.values().stream()
+                .flatMap(SequencedSet::stream)
+                .filter(client -> client.watchesHealth && client.connection.getQueuedBytes() == 0)
+                .forEach(client -> client.connection.send(frame));
+    }
+
     SerialExecutor getExecutor() {
         return executor;
     }
@@ -179,6 +190,7 @@ final class StreamServer {
         final String remoteId;
         final Map<StreamId, Session> sessions = new LinkedHashMap<>();
         boolean reportedOtherFederation;
+        boolean watchesHealth;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -196,6 +208,7 @@ final class StreamServer {
 
         @Override
         public void onMessage(StreamRequest request) {
+            watchesHealth = request.getWatchesHealth();
             if (!getSiblings().contains(this) || !isSameFederation(request) || !isAllowed(request)) {
                 return;
             }

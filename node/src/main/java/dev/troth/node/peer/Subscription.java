@@ -81,6 +81,8 @@ final class Subscription {
     /** Complete slices that are not verified yet, in the order of their arrival. */
     final List<Slice> unverifiedSlices = new ArrayList<>();
 
+    final QueueDetector queue = new QueueDetector();
+
     private long lastLinkHeartbeatCount;
     private ByteString partialSlice = ByteString.EMPTY;
 

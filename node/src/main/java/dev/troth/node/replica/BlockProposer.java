@@ -57,11 +57,6 @@ final class BlockProposer {
     /** With the reduced timer work of such blocks, about 2,000 rounds a second. */
     private static final Duration THROTTLED_INTERVAL = Duration.ofMillis(50);
 
-    private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
-
-    /** By then, a follower that shares this leader's slow link has reported that it is unfit too. */
-    private static final Duration TIME_CONFIRMATION_TIMEOUT = Duration.ofSeconds(8);
-
     private final Environment environment;
     private final SerialExecutor executor;
     private final ReplicaConfig config;
@@ -72,7 +67,6 @@ final class BlockProposer {
     private final RulesActivator activator;
     private final MemorySettingPoller memorySetting;
     private final StageTimer timer;
-    private final DownlinkMonitor downlink;
     private final HeapBudget heap;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
@@ -126,7 +120,6 @@ final class BlockProposer {
         @Nullable
         Rules proposedRules;
 
-        long nextHandoverNanos;
         boolean receiving;
 
         Leadership(long term, long inheritedHeight, BlockPacer pacer, BlockTimeGate timeGate, long nowNanos) {
@@ -135,7 +128,6 @@ final class BlockProposer {
             this.inheritedHeight = inheritedHeight;
             this.pacer = pacer;
             this.proposedHeight = inheritedHeight;
-            this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
         }
     }
 
@@ -164,7 +156,6 @@ final class BlockProposer {
         this.memorySetting = memorySetting;
         this.timer = timer;
         this.heap = new HeapBudget(environment.getMaxHeapBytes());
-        this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(
                 loadedState.getLoadedHeight(),
@@ -187,9 +178,6 @@ final class BlockProposer {
 
     void onLeaderChanged(long term) {
         timer.onLeaderChanged();
-        String leaderId = log.getStatus().leaderId();
-        downlink.onLeaderChanged(
-                environment.getMonotonicNanos(), leaderId != null && !leaderId.equals(config.replicaId()));
         commands.advanceTerm(term);
         Leadership ended = leadership;
         if (ended != null && ended.receiving) {
@@ -289,16 +277,6 @@ final class BlockProposer {
                 Math.max(0, current.proposedHeight - certifiedHeight - current.stallPacer.getUncertifiedCount()),
                 lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
-        // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
-        boolean outlier = clockMillis.isPresent() && clock.isOutlier();
-        boolean unconfirmed = clock.getUnconfirmedDuration().compareTo(TIME_CONFIRMATION_TIMEOUT) >= 0;
-        boolean saturated = clockMillis.isPresent()
-                && downlink.pollSaturation(nowNanos, clock.getRoundTrips(), peers.hasCongestedStream());
-        if ((!caughtUp || outlier || unconfirmed || saturated || clock.isDisputed())
-                && nowNanos - current.nextHandoverNanos >= 0) {
-            current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
-            log.transferLeadership();
-        }
         if (!caughtUp || clockMillis.isEmpty()) {
             scheduleWakeUp(nowNanos, MAX_SLEEP.toNanos());
             return;

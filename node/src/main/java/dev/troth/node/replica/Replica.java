@@ -19,6 +19,7 @@ import dev.troth.node.clock.GroupClock;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
+import dev.troth.node.health.HealthMonitor;
 import dev.troth.node.health.LeaderDrain;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.history.BlockListener;
@@ -129,6 +130,7 @@ public final class Replica implements ReplicaService {
     private final HeightWaiters waiters;
     private final QueryScheduler queryScheduler;
     private final ProgressMonitor progress;
+    private final HealthMonitor health;
     private final Readiness readiness;
     private final OverdueEffectDecliner overdueEffects;
     private final KeySetGuard keySetGuard;
@@ -214,6 +216,14 @@ public final class Replica implements ReplicaService {
         queryScheduler = new QueryScheduler(stages.fold(), environment::getMonotonicNanos);
         waiters = new HeightWaiters(environment, executor.getLoadedHeight());
         progress = new ProgressMonitor(environment, replicaId, stages, log, clock, history::getCertifiedHeight);
+        health = new HealthMonitor(
+                environment,
+                links,
+                replicaId,
+                log,
+                history::getCertifiedHeight,
+                progress::isOperational,
+                peers::setUnhealthyIds);
         readiness = new Readiness(
                 replicaId,
                 initialKeySet,
@@ -337,6 +347,7 @@ public final class Replica implements ReplicaService {
         SpareBlockCopier.start(environment, history, repair, peers::getMemberStatuses, readiness::isCaughtUp);
         clock.start();
         progress.start();
+        health.start();
         peers.start();
         var installer = new Installer();
         pipeline.start(

@@ -15,7 +15,7 @@ final class CommittedBlocks {
     private final AtomicLong archivedHeight = new AtomicLong();
     private final AtomicLong lastArchivedHeight = new AtomicLong();
     private volatile long discardedHeight;
-    private volatile ExecutionStatus executionStatus = ExecutionStatus.UNREPORTED;
+    private volatile boolean operational = true;
     private long height;
     private long majorityArchivedHeight;
 
@@ -52,12 +52,12 @@ final class CommittedBlocks {
         return discardedHeight;
     }
 
-    ExecutionStatus getExecutionStatus() {
-        return executionStatus;
+    boolean isOperational() {
+        return operational;
     }
 
-    void setExecutionStatus(ExecutionStatus reported) {
-        executionStatus = reported;
+    void setOperational(boolean isOperational) {
+        operational = isOperational;
     }
 
     long getHeight() {

@@ -19,15 +19,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term as leader, from the commit of its first entry. It proposes blocks, changes the voters to match the key set,
- * and resigns in favor of a fitter replica. A leader that has resigned never proposes again in its term.
+ * and transfers leadership to a healthier replica. A leader that has begun a transfer never proposes again in its term.
  */
 final class Leadership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
     private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MIN_VOTER_COUNT = 3;
 
-    /** 2 s of the log's ticks. It counts ticks so that a pause of this process is no stall. */
-    private static final int MAX_LAGGING_TICK_COUNT = 20;
+    /** A cause that all replicas share, such as a long block, has reached the followers' reports by then. */
+    private static final long MIN_SLOWER_NANOS = Duration.ofMillis(750).toNanos();
 
     private final Environment environment;
     private final RaftNodeImpl node;
@@ -37,15 +37,13 @@ final class Leadership {
 
     private long lastProposedHeight;
     private long lastProposedEpoch;
-    private @Nullable Resignation resignation;
+    private @Nullable Transfer transfer;
     private @Nullable LearnerCatchUp learner;
 
-    /** What the best successor had archived {@link #laggingTickCount} ticks ago. */
-    private long lagTargetHeight;
+    /** Since when this replica has been much slower than its successor, or null. */
+    private @Nullable Long slowerSinceNanos;
 
-    private int laggingTickCount;
-
-    private record Resignation(ReplicaEndpoint successor, long startNanos) {}
+    private record Transfer(ReplicaEndpoint successor, long startNanos) {}
 
     Leadership(Environment environment, RaftNodeImpl node, PeerHealth peers, long committedHeight) {
         this.environment = environment;
@@ -60,12 +58,12 @@ final class Leadership {
         return term;
     }
 
-    boolean hasResigned() {
-        return resignation != null;
+    boolean isTransferring() {
+        return transfer != null;
     }
 
     void propose(ByteString block) {
-        if (resignation == null) {
+        if (transfer == null) {
             stepDownIfRefused(node.replicate(new LoggedBlock(++lastProposedHeight, block)));
         }
     }
@@ -75,7 +73,7 @@ final class Leadership {
      * still executing old blocks reports old ones.
      */
     void proposeKeySet(KeySet keySet, KeySet loggedKeySet) {
-        if (resignation == null && keySet.getEpoch() > Math.max(lastProposedEpoch, loggedKeySet.getEpoch())) {
+        if (transfer == null && keySet.getEpoch() > Math.max(lastProposedEpoch, loggedKeySet.getEpoch())) {
             lastProposedEpoch = keySet.getEpoch();
             stepDownIfRefused(node.replicate(keySet));
         }
@@ -95,7 +93,7 @@ final class Leadership {
         if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
             findSuccessor(keySet)
                     .or(() -> peers.findSuccessor(listEligibleIds(keySet)))
-                    .ifPresent(id -> startResignation(id, "it is not a member of key epoch " + keySet.getEpoch()));
+                    .ifPresent(id -> startTransfer(id, "it is not a member of key epoch " + keySet.getEpoch()));
         } else if (!hasLiveLearner) {
             getOtherVoterIds().stream()
                     .filter(id -> !memberIds.contains(id) && isRemovable(id, blocks))
@@ -118,55 +116,44 @@ final class Leadership {
         }
     }
 
-    void resignIfUnfit(KeySet keySet, PeerHealth.Fitness own) {
-        Optional<PeerHealth.Fitness> best = findSuccessor(keySet).map(peers::getFitness);
-        if (best.isPresent() && own.isMuchWorseThan(best.get())) {
-            resign(keySet, "its " + own + " is much worse than " + best.get());
+    /** Call it on every tick, with this replica's {@link PeerHealth#computeDelayMicros}. */
+    void transferIfSlower(KeySet keySet, long delayMicros) {
+        long nowNanos = environment.getMonotonicNanos();
+        if (findSuccessor(keySet)
+                .filter(id -> PeerHealth.isMuchSlower(delayMicros, peers.getDelayMicros(id)))
+                .isEmpty()) {
+            slowerSinceNanos = null;
+        } else if (delayMicros != Long.MAX_VALUE) {
+            // The sync time is already the minimum of several.
+            transferToSuccessor(keySet, "its sync_micros=" + delayMicros);
+        } else if (slowerSinceNanos == null) {
+            slowerSinceNanos = nowNanos;
+        } else if (nowNanos - slowerSinceNanos >= MIN_SLOWER_NANOS) {
+            transferToSuccessor(keySet, "its execution, a store or its clock is faulty");
         }
     }
 
-    /**
-     * Call it on every tick. A leader proposes only a few blocks beyond its {@code certifiedHeight}, so a stall of its
-     * execution shows as a lag that lasts, and never as a large one.
-     */
-    void resignIfLagging(KeySet keySet, long certifiedHeight) {
-        if (certifiedHeight >= lagTargetHeight) {
-            laggingTickCount = 0;
-            lagTargetHeight = findSuccessor(keySet)
-                    .map(id -> peers.getFitness(id).archivedHeight())
-                    .orElse(0L);
-        } else if (++laggingTickCount >= MAX_LAGGING_TICK_COUNT) {
-            resign(keySet, "its certified_height=" + certifiedHeight + " stays behind a follower's " + lagTargetHeight);
-        }
-    }
-
-    /** Starts a transfer to the fittest voter in {@code keySet}, if one responds and is fit. */
-    void resign(KeySet keySet, String reason) {
-        findSuccessor(keySet).ifPresent(id -> startResignation(id, reason));
+    /** Starts a transfer to the healthiest voter in {@code keySet}, if one responds and is operational. */
+    void transferToSuccessor(KeySet keySet, String reason) {
+        findSuccessor(keySet).ifPresent(id -> startTransfer(id, reason));
     }
 
     /** Triggers the successor's election once the log is committed, or steps down after the transfer timeout. */
-    void advanceResignation(Supplier<Duration> roundTrip) {
-        if (resignation == null) {
+    void advanceTransfer(Supplier<Duration> roundTrip) {
+        if (transfer == null) {
             return;
         }
-        if (environment.getMonotonicNanos() - resignation.startNanos()
+        if (environment.getMonotonicNanos() - transfer.startNanos()
                 > TRANSFER_TIMEOUT_NANOS + 3 * roundTrip.get().toNanos()) {
             node.toFollower(term);
         } else if (state.leadershipTransferState() == null
                 && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
-            stepDownIfRefused(node.transferLeadership(resignation.successor()));
+            stepDownIfRefused(node.transferLeadership(transfer.successor()));
         }
     }
 
-    /** Ends the term without a transfer, whose messages would wait behind the blocks in flight. */
-    void stepDownForCongestion() {
-        LOGGER.warn("The leader of term {} steps down: its links to the other replicas are congested", term);
-        node.toFollower(term);
-    }
-
     private boolean mayChangeVoters() {
-        return resignation == null
+        return transfer == null
                 && state.committedGroupMembers().getLogIndex()
                         == state.effectiveGroupMembers().getLogIndex();
     }
@@ -202,16 +189,16 @@ final class Leadership {
         }
     }
 
-    private void startResignation(String successorId, String reason) {
-        if (resignation == null) {
-            LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId, reason);
-            resignation = new Resignation(new ReplicaEndpoint(successorId), environment.getMonotonicNanos());
+    private void startTransfer(String successorId, String reason) {
+        if (transfer == null) {
+            LOGGER.info("The leader of term {} transfers leadership to {}: {}", term, successorId, reason);
+            transfer = new Transfer(new ReplicaEndpoint(successorId), environment.getMonotonicNanos());
         }
     }
 
     private Optional<String> findSuccessor(KeySet keySet) {
         return peers.findSuccessor(
-                listEligibleIds(keySet).stream().filter(peers::isFit).toList());
+                listEligibleIds(keySet).stream().filter(peers::isOperational).toList());
     }
 
     private List<String> listEligibleIds(KeySet keySet) {

@@ -8,38 +8,34 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What the other replicas' recent messages say about their fitness to vote and to lead. */
+/** What the other replicas' recent messages say about their ability to vote and to lead. */
 final class PeerHealth {
     private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
     private static final long SLOW_SYNC_MICROS = 50_000;
     private static final int SLOW_SYNC_RATIO = 4;
 
-    /** Archives are synced at different times, so they differ by a few seconds of blocks even when all are current. */
-    private static final long MAX_ARCHIVE_LAG = 1024;
-
-    /** A replica that lags in executing blocks cannot propose until it has caught up. */
-    record Fitness(long archivedHeight, long syncMicros) {
-        boolean isMuchWorseThan(Fitness other) {
-            return archivedHeight + MAX_ARCHIVE_LAG < other.archivedHeight
-                    || (other.archivedHeight + MAX_ARCHIVE_LAG >= archivedHeight
-                            && syncMicros > Math.max(SLOW_SYNC_MICROS, SLOW_SYNC_RATIO * other.syncMicros));
-        }
-    }
+    private record Report(long archivedHeight, long delayMicros) {}
 
     private final Environment environment;
     private final Map<String, Long> responseNanos = new TreeMap<>();
     private final Map<String, Long> linkProgressNanos = new TreeMap<>();
-    private final Map<String, Fitness> fitnesses = new TreeMap<>();
-    private final Set<String> unfitIds = new TreeSet<>();
+    private final Map<String, Report> reports = new TreeMap<>();
 
     PeerHealth(Environment environment) {
         this.environment = environment;
+    }
+
+    /** Returns the delay that a replica knows it would add to each block as the leader. */
+    static long computeDelayMicros(boolean isOperational, long syncMicros) {
+        return isOperational ? syncMicros : Long.MAX_VALUE;
+    }
+
+    static boolean isMuchSlower(long delayMicros, long otherDelayMicros) {
+        return delayMicros > SLOW_SYNC_MICROS && delayMicros / SLOW_SYNC_RATIO > otherDelayMicros;
     }
 
     void recordResponse(String peerId) {
@@ -53,12 +49,11 @@ final class PeerHealth {
     void recordMessage(String peerId, RaftEnvelope envelope) {
         if (envelope.hasAppendAccepted() || envelope.hasAppendRejected() || envelope.hasChunkRequest()) {
             recordResponse(peerId);
-            fitnesses.put(peerId, new Fitness(envelope.getArchivedHeight(), envelope.getSyncMicros()));
-            if (envelope.getUnfit()) {
-                unfitIds.add(peerId);
-            } else {
-                unfitIds.remove(peerId);
-            }
+            reports.put(
+                    peerId,
+                    new Report(
+                            envelope.getArchivedHeight(),
+                            computeDelayMicros(!envelope.getFaulty(), envelope.getSyncMicros())));
         }
     }
 
@@ -76,12 +71,6 @@ final class PeerHealth {
         return hasMajority(otherVoterIds, this::isLive);
     }
 
-    /** As {@link #hasLiveMajority}, but does not count this replica. */
-    boolean hasLiveMajorityOfOthers(Collection<String> otherVoterIds) {
-        return Majority.ofSelfAnd(otherVoterIds)
-                .isReachedBy(otherVoterIds.stream().filter(this::isLive).count());
-    }
-
     boolean isLive(String peerId) {
         return isResponsive(peerId) || isRecent(linkProgressNanos.get(peerId));
     }
@@ -89,16 +78,16 @@ final class PeerHealth {
     /** Returns the height that a majority of this replica and {@code otherVoterIds} has archived, by their last reports. */
     long computeMajorityArchivedHeight(Collection<String> otherVoterIds, long ownArchivedHeight) {
         return Majority.findHighestValue(
-                ownArchivedHeight, otherVoterIds, id -> getFitness(id).archivedHeight());
+                ownArchivedHeight, otherVoterIds, id -> getReport(id).archivedHeight());
     }
 
     /** Returns false if {@code peerId} reports that it could not propose as a leader. */
-    boolean isFit(String peerId) {
-        return !unfitIds.contains(peerId);
+    boolean isOperational(String peerId) {
+        return getDelayMicros(peerId) != Long.MAX_VALUE;
     }
 
-    Fitness getFitness(String peerId) {
-        return fitnesses.getOrDefault(peerId, new Fitness(0, 0));
+    long getDelayMicros(String peerId) {
+        return getReport(peerId).delayMicros();
     }
 
     /** Returns the responsive replica among {@code peerIds} that is best suited to lead. */
@@ -106,9 +95,13 @@ final class PeerHealth {
         Collection<String> responsiveIds =
                 peerIds.stream().filter(this::isResponsive).toList();
         return responsiveIds.stream()
-                .filter(id ->
-                        responsiveIds.stream().noneMatch(other -> getFitness(id).isMuchWorseThan(getFitness(other))))
-                .max(Comparator.comparingLong(id -> getFitness(id).archivedHeight()));
+                .filter(id -> responsiveIds.stream()
+                        .noneMatch(other -> isMuchSlower(getDelayMicros(id), getDelayMicros(other))))
+                .max(Comparator.comparingLong(id -> getReport(id).archivedHeight()));
+    }
+
+    private Report getReport(String peerId) {
+        return reports.getOrDefault(peerId, new Report(0, 0));
     }
 
     private boolean isRecent(@Nullable Long nanos) {

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #advance}, which runs after every task.
  */
 final class RaftParticipant {
-    /** A leader that stepped down for congestion has the longest log, and would otherwise win the next election. */
-    private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(3);
 
     private final Environment environment;
     private final GroupMesh mesh;
@@ -43,7 +41,6 @@ final class RaftParticipant {
     private final RaftNodeImpl node;
     private final ElectionTrigger electionTrigger;
     private final Revoker revoker;
-    private final CongestionDetector congestion;
     private @Nullable Leadership leadership;
 
     RaftParticipant(
@@ -61,7 +58,6 @@ final class RaftParticipant {
         this.initialKeySet = initialKeySet;
         revoker = new Revoker(mesh, local.blocks());
         peers = new PeerHealth(environment);
-        congestion = new CongestionDetector(peers);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
         timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros, this::getVoterRoundTrip);
@@ -109,10 +105,10 @@ final class RaftParticipant {
         return local.blocks().getHeight();
     }
 
-    /** Returns the leader, or null if it is unknown or is this replica and has resigned. */
+    /** Returns the leader, or null if it is unknown or is this replica and is transferring leadership. */
     @Nullable
     String getLeaderId() {
-        boolean known = node.state().leader() != null && (leadership == null || !leadership.hasResigned());
+        boolean known = node.state().leader() != null && (leadership == null || !leadership.isTransferring());
         return known ? ReplicaEndpoint.toId(node.state().leader()) : null;
     }
 
@@ -121,7 +117,7 @@ final class RaftParticipant {
     }
 
     boolean isLeading() {
-        return leadership != null && !leadership.hasResigned();
+        return leadership != null && !leadership.isTransferring();
     }
 
     /** Returns whether this replica is the leader of {@code position}'s term, and has yet to commit its index. */
@@ -143,6 +139,9 @@ final class RaftParticipant {
     }
 
     void receive(String senderId, RaftEnvelope envelope) {
+        if (electionTrigger.isIgnored(senderId) && envelope.getTerm() == getTerm()) {
+            return;
+        }
         messenger.receive(senderId, envelope);
         electionTrigger.onMessage(senderId);
         if (envelope.hasVoteRequest()
@@ -156,6 +155,12 @@ final class RaftParticipant {
     void onLinkProgress(String peerId) {
         messenger.onLinkProgress(peerId);
         electionTrigger.onLinkProgress(peerId);
+    }
+
+    void replaceLeader(long term) {
+        if (term == getTerm()) {
+            electionTrigger.replaceLeader();
+        }
     }
 
     void onDisconnected(String senderId) {
@@ -179,7 +184,7 @@ final class RaftParticipant {
 
     void transferLeadership() {
         if (leadership != null) {
-            leadership.resign(getLoggedKeySet(), "a transfer was requested");
+            leadership.transferToSuccessor(getLoggedKeySet(), "a transfer was requested");
         }
     }
 
@@ -190,19 +195,7 @@ final class RaftParticipant {
         if (node.state().leader() != null) {
             timers.resetElectionBackoff();
         }
-        if (followedId != null) {
-            congestion.onFollowing();
-        }
-        boolean congested = congestion.pollCongestion(
-                leadership != null, ReplicaEndpoint.toIds(node.state().remoteVotingMembers()));
         if (leadership == null) {
-            return;
-        }
-        if (congested) {
-            leadership.stepDownForCongestion();
-            timers.postponeHeartbeatTask(CANDIDACY_DELAY);
-            // The followers would take the queued bytes for heartbeats.
-            mesh.resetOutboundLinks();
             return;
         }
         KeySet keySet = getLoggedKeySet();
@@ -215,11 +208,10 @@ final class RaftParticipant {
             leadership.reconcileVoters(keySet, local.blocks());
         }
         leadership.proposeKeySet(mesh.getKeySet(), keySet);
-        leadership.resignIfLagging(keySet, local.blocks().getExecutionStatus().certifiedHeight());
-        leadership.resignIfUnfit(
+        leadership.transferIfSlower(
                 keySet,
-                new PeerHealth.Fitness(
-                        local.blocks().getArchivedHeight(), local.store().getMinSyncMicros()));
+                PeerHealth.computeDelayMicros(
+                        local.blocks().isOperational(), local.store().getMinSyncMicros()));
     }
 
     void advance() {
@@ -228,7 +220,7 @@ final class RaftParticipant {
         updateLeadership();
         if (leadership != null) {
             leadership.promoteLearner(getLoggedKeySet());
-            leadership.advanceResignation(this::getVoterRoundTrip);
+            leadership.advanceTransfer(this::getVoterRoundTrip);
             updateLeadership();
         }
         local.failures().throwIfFailed();

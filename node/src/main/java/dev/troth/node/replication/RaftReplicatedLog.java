@@ -159,8 +159,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void setExecutionStatus(long certifiedHeight, boolean fit) {
-        blocks.setExecutionStatus(new ExecutionStatus(certifiedHeight, fit));
+    public void setOperational(boolean isOperational) {
+        blocks.setOperational(isOperational);
+    }
+
+    @Override
+    public void replaceLeader(long term) {
+        executor.execute(() -> runIfParticipating(participant -> participant.replaceLeader(term)));
     }
 
     @Override

@@ -69,11 +69,11 @@ public interface ReplicatedLog {
     /** Authorizes this process alone, unless a history is known. A history begins only if a majority of the group is authorized. */
     void authorizeOwnFirstStart();
 
-    /**
-     * Reports how far this replica has certified the committed blocks, and whether it could propose as a leader. A leader
-     * whose {@code certifiedHeight} stays behind the archive of a {@code fit} follower hands over.
-     */
-    void setExecutionStatus(long certifiedHeight, boolean fit);
+    /** Reports whether this replica could propose as a leader. A leader that cannot hands over to a follower that can. */
+    void setOperational(boolean isOperational);
+
+    /** Ignores the leader of {@code term} for up to a second, and starts a pre-vote. A majority must call it for an election to follow. */
+    void replaceLeader(long term);
 
     /** Returns the log's executor, so that another thread can observe whether it is stalled. */
     Executor getExecutor();
@@ -85,7 +85,7 @@ public interface ReplicatedLog {
     /** Replaces the stored records, after a {@link LogVerifier} has found damage. Halts the replica if a block has no other local copy. */
     void rewriteLog(Runnable onRewritten);
 
-    /** Hands leadership to another member, if this replica leads and a fit one responds. */
+    /** Hands leadership to another member, if this replica leads and an operational one responds. */
     void transferLeadership();
 
     /** Changes for good to the disk layout that takes one sync for a commit. Release 0.3.0 cannot read it. Call it after {@link #start}. */

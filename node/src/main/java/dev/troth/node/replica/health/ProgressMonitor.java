@@ -5,6 +5,7 @@ import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.runtime.Stages;
+import dev.troth.proto.ReplicaRole;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -23,12 +24,15 @@ public final class ProgressMonitor {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(5);
 
     /** A replica that lags or has stalled for this long is given no leadership. */
-    private static final Duration MAX_FIT_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAX_OPERATIONAL_DELAY = Duration.ofSeconds(1);
 
     /** A replica whose clock samples are all slow would delay every block. */
-    private static final Duration MAX_FIT_UNCONFIRMED_DURATION = Duration.ofSeconds(3);
+    private static final Duration MAX_OPERATIONAL_UNCONFIRMED_DURATION = Duration.ofSeconds(3);
 
-    /** It is fit again after prompt samples for this long. A leader that shared its slow link has recovered by then. */
+    /** By then, a follower that shares the leader's slow link has reported that it is faulty too. */
+    private static final Duration MAX_LEADER_UNCONFIRMED_DURATION = Duration.ofSeconds(7);
+
+    /** It is operational again after prompt samples for this long. A leader that shared its slow link has recovered by then. */
     private static final Duration SAMPLE_RECOVERY_DURATION = Duration.ofSeconds(3);
 
     private final SerialExecutor executor;
@@ -39,6 +43,7 @@ public final class ProgressMonitor {
     private final Watchdog pipelineWatchdog;
     private final Watchdog storageWatchdog;
     private volatile boolean readFailed;
+    private volatile boolean operational = true;
     private volatile String failureReason = "";
 
     // Confined to the executor.
@@ -71,6 +76,11 @@ public final class ProgressMonitor {
 
     public void start() {
         executor.repeat(Watchdog.TICK_INTERVAL, this::checkProgress);
+    }
+
+    /** Returns false while this replica's execution, a store or its clock would keep it from proposing. */
+    public boolean isOperational() {
+        return operational;
     }
 
     /** Returns the watchdog of the threads that every read and command needs. */
@@ -126,18 +136,19 @@ public final class ProgressMonitor {
                 storageWatchdog.checkExecutors()));
         failureReason = describeFailure(height, committedHeight);
         updatePromptSampleDuration();
-        log.setExecutionStatus(
-                height,
-                delay.compareTo(MAX_FIT_DELAY) < 0
-                        && committedHeight - height <= Readiness.MAX_LAG_BLOCKS
-                        && promptSampleDuration.compareTo(SAMPLE_RECOVERY_DURATION) >= 0
-                        && !clock.isOutlier()
-                        && !clock.isDisputed());
+        operational = delay.compareTo(MAX_OPERATIONAL_DELAY) < 0
+                && committedHeight - height <= Readiness.MAX_LAG_BLOCKS
+                && promptSampleDuration.compareTo(SAMPLE_RECOVERY_DURATION) >= 0
+                && !clock.isOutlier()
+                && !clock.isDisputed();
+        log.setOperational(operational);
     }
 
     private void updatePromptSampleDuration() {
         Duration unconfirmed = clock.getUnconfirmedDuration();
-        if (unconfirmed.compareTo(MAX_FIT_UNCONFIRMED_DURATION) > 0) {
+        boolean isLeader = log.getStatus().role() == ReplicaRole.REPLICA_ROLE_LEADER;
+        if (unconfirmed.compareTo(isLeader ? MAX_LEADER_UNCONFIRMED_DURATION : MAX_OPERATIONAL_UNCONFIRMED_DURATION)
+                > 0) {
             promptSampleDuration = Duration.ZERO;
         } else if (unconfirmed.compareTo(GroupClock.SAMPLE_INTERVAL) <= 0) {
             promptSampleDuration = promptSampleDuration.plus(Watchdog.TICK_INTERVAL);
