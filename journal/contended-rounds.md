@@ -76,3 +76,20 @@ full.
 `ContendedChainTest` runs a chain that outlasts the grace: 40 rounds, a round trip of 60 ms and a grace of 500 ms. Rounds park and
 resume, every second one finalizes, which is the most that can, and the last is decided after 3.5 s. So such a chain costs about 1.5 round
 trips for each round, and no outcome unless a round expires meanwhile. Each result depends on the one before it, so only another order could shorten it.
+
+## Yielding, in rules version 4
+
+Each result depends on the one before it, but a home knows all of its own rounds, so it can compute the chain instead of waiting for it.
+
+| Option | Objection |
+| --- | --- |
+| Abort the predicted losers | A wrong prediction would be an avoidable abort |
+| Park them, as an unreleased version did | A parked round that still expects its target starts an attempt at once, and it would give up the request that it waits with |
+| Predict from the state alone | The first link's holder is decided and gone, and its successor learns of that only when it can decide too |
+| **Request 0 for the claims that a predicted winner needs** | A wrong prediction inverts the priority of two rounds |
+
+No owner changes, and an abort still needs the owner's report. The first two links do not yield, so ordinary contention keeps its strict order.
+`ContendedChainTest`'s 40 rounds are decided within 400 ms in place of 3.5 s, with the same 20 winners.
+
+A chain whose neighbors have different homes still takes a round trip a link. I expected it to finalize every second round too. It finalizes 17 of 40 under both versions:
+the chain outlasts its grace of 500 ms, and the timeouts reorder some neighbors. Every round that aborts has lost a resource to a finalized one.

@@ -18,6 +18,12 @@
 /* Up to maxTimeoutCount timers expire, at any moment. From then on, the run must complete by messages alone. */
 #define MAY_TIME_OUT (faultsEnabled && timeoutCount < maxTimeoutCount)
 
+inline yieldClaim(round, organization) {
+    yieldedRounds = yieldedRounds | BIT(round);
+    claims[CLAIM(round, organization)].isYielded = true;
+    requestEvaluation(round)
+}
+
 /* Evaluation is a step of its own, so a block may hold any number of messages before it. */
 proctype Round(byte round) {
 end:
@@ -41,6 +47,15 @@ end:
         phase[round] == ATTEMPT && MAY_TIME_OUT ->
         timeoutCount++;
         phase[round] = GRACE_ELAPSED;
+        requestEvaluation(round)
+    }
+    /* Yields: the prediction is arbitrary, and a yield ends at any moment. A round yields once. */
+    :: d_step { phase[round] == ATTEMPT && HAS(yieldingRounds & ~yieldedRounds, round) -> yieldClaim(round, 0) }
+    :: d_step { phase[round] == ATTEMPT && HAS(yieldingRounds & ~yieldedRounds, round) -> yieldClaim(round, ORGANIZATION_COUNT - 1) }
+    :: d_step {
+        claims[CLAIM(round, 0)].isYielded || claims[CLAIM(round, ORGANIZATION_COUNT - 1)].isYielded ->
+        claims[CLAIM(round, 0)].isYielded = false;
+        claims[CLAIM(round, ORGANIZATION_COUNT - 1)].isYielded = false;
         requestEvaluation(round)
     }
     /* A cancellation or an expiry. */

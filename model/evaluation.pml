@@ -41,6 +41,7 @@ inline decideRound(round, members) {
         CURRENT.attainableKw = 0;
         CURRENT.unansweredCount = 0;
         CURRENT.isWaiting = false;
+        CURRENT.isYielded = false;
         CURRENT.isRepeatDue = false
     }
     checkCapacity()

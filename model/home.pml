@@ -20,7 +20,7 @@ inline requestEvaluation(round) {
 
 inline requestGrants(round, needed, intended) {
     FOR_CLAIMS(homeClaim, round) {
-        newRequestedKw = SHARED_KW(homeClaim, needed);
+        newRequestedKw = (CURRENT.isYielded -> 0 : SHARED_KW(homeClaim, needed));
         newKeepKw = MIN(CURRENT.keepKw, newRequestedKw);
         newIntendedKw = MIN(newKeepKw, SHARED_KW(homeClaim, intended));
         if

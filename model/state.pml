@@ -9,7 +9,7 @@
 /* The configuration, which is constant after the first step. */
 hidden byte capacityKw[ORGANIZATION_COUNT], targetKw[ROUND_COUNT], window[ROUND_COUNT];
 hidden byte kw[PLEDGE_COUNT], required[PLEDGE_COUNT], claimPledges[CLAIM_COUNT], roundPledges[ROUND_COUNT];
-hidden byte sharedPledges, declinable, withdrawable, cancellableRounds, earlyRounds, minFinalizedCount;
+hidden byte sharedPledges, declinable, withdrawable, cancellableRounds, earlyRounds, yieldingRounds, minFinalizedCount;
 hidden byte lockedOrganizations, maxTimeoutCount, maxStaleCount, retirableClaims;
 
 /* By set of pledges: its kW, and its largest subset whose conditions hold. */
@@ -40,11 +40,11 @@ chan toHome[CLAIM_COUNT] = [10] of { mtype, byte, byte, byte, byte, byte, bool, 
 /* The homes. The freshness of an owner is stored with each of its pledges. */
 typedef HomeClaim {
     byte requestedKw, intendedKw, grantedKw, keepKw, expectedKw, attainableKw, unansweredCount;
-    bool isWaiting, isRepeatDue
+    bool isWaiting, isRepeatDue, isYielded
 };
 HomeClaim claims[CLAIM_COUNT];
 byte phase[ROUND_COUNT];
-byte dueRounds, earlyRequestedRounds, homeActive, committed, deferred, applied, homeLost, fresh, probed, overdue;
+byte dueRounds, earlyRequestedRounds, yieldedRounds, homeActive, committed, deferred, applied, homeLost, fresh, probed, overdue;
 
 /* The owners. `report` is the last one, and has the grant. A timeout lowers requestedKw. */
 typedef Grant {

@@ -32,6 +32,7 @@ final class EarlyRequestModel {
                     GRACE_ELAPSED,
                     PARKED,
                     READINESS_CHANGED,
+                    GRANTS_YIELDED,
                     PRECOMMITTED,
                     CONFIRMATION_REQUESTED,
                     CONFIRMATION_TIMED_OUT -> {

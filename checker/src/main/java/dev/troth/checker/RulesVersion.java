@@ -20,6 +20,7 @@ record RulesVersion(int number) {
             case GRANTS_REQUESTED,
                     GRANTS_REPORTED,
                     READINESS_CHANGED,
+                    GRANTS_YIELDED,
                     WARNING_SENT,
                     STANDBY_CALLED,
                     STANDBY_RELEASED,

@@ -112,6 +112,9 @@ public final class EventDescriptions {
                         + listPledges(event.getPrecommitted().getNumbersList());
             case GRACE_RESTARTED -> "restarted the grace period after a leader change or a jump in block time";
             case GRACE_ELAPSED -> "the grace period elapsed";
+            case GRANTS_YIELDED ->
+                "expected the round to abort, and left "
+                        + listItems(event.getGrantsYielded().getResourcesList(), id -> id) + " to later rounds";
             case PARKED -> "parked the round until the owners' answers show that it could finalize";
             case DECIDED ->
                 describeDecision(event.getDecided())

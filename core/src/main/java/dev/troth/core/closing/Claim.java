@@ -26,6 +26,7 @@ final class Claim {
     private boolean unanswered;
     private boolean waiting;
     private boolean repeatDue;
+    private boolean yielded;
     private List<String> takenBy = List.of();
 
     Claim(int index, String resourceId, int ownerIndex) {
@@ -103,6 +104,14 @@ final class Claim {
         return grantedKw == requestedKw && !isRecalled();
     }
 
+    void markYielded() {
+        yielded = true;
+    }
+
+    boolean isYielded() {
+        return yielded;
+    }
+
     boolean isRecalled() {
         return keepKw < grantedKw;
     }
@@ -149,6 +158,7 @@ final class Claim {
                 .setUnanswered(unanswered)
                 .setWaiting(waiting)
                 .setRepeatDue(repeatDue)
+                .setYielded(yielded)
                 .addAllTakenBy(takenBy)
                 .build();
     }
@@ -164,6 +174,7 @@ final class Claim {
         unanswered = row.getUnanswered();
         waiting = row.getWaiting();
         repeatDue = row.getRepeatDue();
+        yielded = row.getYielded();
         takenBy = List.copyOf(row.getTakenByList());
     }
 }

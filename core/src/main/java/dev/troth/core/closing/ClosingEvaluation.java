@@ -101,7 +101,7 @@ public final class ClosingEvaluation {
             return RoundEvent.newBuilder()
                     .setReadinessChanged(ReadinessChanged.newBuilder().setReady(isReady));
         }
-        return requestGrants(neededKw, computeIntents(granted));
+        return requestGrants(Yields.subtractYielded(round, neededKw, home), computeIntents(granted));
     }
 
     /**

@@ -75,6 +75,10 @@ public final class ClosingState {
                         .getReportsList()
                         .forEach(report -> getClaim(report.getResource()).applyReport(report));
             case READINESS_CHANGED -> readyMillis = event.getReadinessChanged().getReady() ? timeMillis : NOT_READY;
+            case GRANTS_YIELDED ->
+                event.getGrantsYielded()
+                        .getResourcesList()
+                        .forEach(id -> getClaim(id).markYielded());
             case GRACE_ELAPSED -> graceElapsed = true;
             case PARKED -> {
                 parked = true;
@@ -177,6 +181,14 @@ public final class ClosingState {
     /** A round that is ready when its attempt starts was already so while it waited behind others. */
     long subtractBacklog(long stepMillis) {
         return stepMillis == attemptStartMillis ? stepMillis - backlogMillis : stepMillis;
+    }
+
+    boolean canYield() {
+        return attempt == 1 && !parked && !graceElapsed && !claims.listAll().isEmpty();
+    }
+
+    boolean hasYielded() {
+        return claims.listAll().stream().anyMatch(Claim::isYielded);
     }
 
     long getReadyMillisOr(long nowMillis) {

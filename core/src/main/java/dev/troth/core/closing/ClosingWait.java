@@ -28,6 +28,9 @@ public final class ClosingWait {
         if (!state.isGraceElapsed()) {
             untilMillis = Math.min(untilMillis, ClosingTimes.getGraceEndMillis(round, home));
         }
+        if (state.hasYielded() && home.nowMillis() < Yields.getEndMillis(round)) {
+            untilMillis = Math.min(untilMillis, Yields.getEndMillis(round));
+        }
         boolean awaitsAnswers = state.getReadyMillis() != ClosingState.NOT_READY
                 || round.getTerms().getCapKw() != 0;
         long stepMillis = Math.max(state.getAttemptStartMillis(), state.getReadyMillis());

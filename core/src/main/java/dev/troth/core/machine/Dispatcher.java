@@ -103,6 +103,9 @@ final class Dispatcher {
         } else {
             actors.rounds.getCommonDeadlines().advanceTime(actors.log.getTimeMillis(), actors.probes);
             fireRoundTimers(cancelledPledgeCount);
+            if (actors.rounds.yieldGrants()) {
+                exchangeLocalMessages();
+            }
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
             actors.probes.getRefresher().sendDueProbes();
             long warningWork = input.getTimerWork();

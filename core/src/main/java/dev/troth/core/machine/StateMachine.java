@@ -115,7 +115,7 @@ public final class StateMachine {
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
         dispatcher.deliverLocalMessages();
-        actors.rounds.getScheduler().endBlock();
+        actors.rounds.endBlock();
         List<OutgoingMessages> outgoing = actors.streams.endBlock(timeMillis);
         EscrowOutput pledges = actors.escrow.endBlock();
         return new BlockOutput(

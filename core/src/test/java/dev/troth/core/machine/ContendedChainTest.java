@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -50,8 +52,75 @@ class ContendedChainTest extends Scenario {
                         .mapToObj(index -> index % 2 == 0 ? ROUND_STATUS_FINALIZED : ROUND_STATUS_ABORTED)
                         .toList());
 
-        assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));
+        if (usesGrants()) {
+            assertThat(roundIds).allMatch(id -> getRound(id).getDecidedAtMillis() < DEADLINE + 4 * REPLY_MILLIS);
+        } else {
+            assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));
+        }
         federation.runFor(60_000);
         Promises.checkAll(federation);
+    }
+
+    /** No home sees two neighbors, so none can predict an outcome. */
+    @Test
+    void decidesAChainOfAlternatingHomesWithoutAnAvoidableAbort() throws VerificationException {
+        List<String> roundIds = openChain(ROUND_COUNT, index -> index % 2 == 0 ? "home" : "north", GRACE_MILLIS);
+
+        federation.runUntil(DEADLINE + 60_000);
+
+        for (int index = 0; index < ROUND_COUNT; index++) {
+            assertThat(listFinalized(roundIds.subList(Math.max(0, index - 1), Math.min(ROUND_COUNT, index + 2))))
+                    .as("round %d or a neighbor", index)
+                    .isNotEmpty();
+        }
+        assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void usesTheCapacityOfARoundThatFailsAgainstThePrediction() throws VerificationException {
+        List<String> roundIds = openChain(7, _ -> "home", 3_000);
+        while (federation.getTimeMillis() < DEADLINE + 1_000
+                && !hasRoundEvent(roundIds.getFirst(), RoundEvent::hasDecided)) {
+            federation.runUntil(Math.max(DEADLINE, federation.getTimeMillis() + 1));
+        }
+
+        // Round 3 has yielded to round 4, because it expects to lose to round 2.
+        for (int index : new int[] {2, 4}) {
+            federation.execute("home", Requests.OPERATOR, Requests.createCancel(roundIds.get(index)));
+        }
+        federation.runFor(10 * REPLY_MILLIS);
+
+        assertThat(hasRoundEvent(roundIds.get(3), RoundEvent::hasGrantsYielded)).isEqualTo(usesGrants());
+        assertThat(listFinalized(roundIds)).hasSize(3).contains(roundIds.get(3));
+        federation.runFor(60_000);
+        Promises.checkAll(federation);
+    }
+
+    private List<String> listFinalized(List<String> roundIds) {
+        return roundIds.stream()
+                .filter(id -> getRound(id).getStatus() == ROUND_STATUS_FINALIZED)
+                .toList();
+    }
+
+    /** Each change of the home adds a millisecond to the deadline, which keeps the priorities in order. */
+    private List<String> openChain(int roundCount, IntFunction<String> homeIds, long graceMillis) {
+        List<String> roundIds = new ArrayList<>();
+        long deadlineMillis = DEADLINE;
+        putResources(10, "east:r0");
+        for (int index = 0; index < roundCount; index++) {
+            putResources(10, "east:r" + (index + 1));
+            roundIds.add(homeIds.apply(index) + ":c" + (100 + index));
+            federation.openRound(
+                    roundIds.getLast(),
+                    createRoundTerms(20).setGraceMillis(graceMillis).setDeadlineMillis(deadlineMillis));
+            deadlineMillis += homeIds.apply(index).equals(homeIds.apply(index + 1)) ? 0 : 1;
+        }
+        federation.runFor(REPLY_MILLIS);
+        for (int index = 0; index < roundCount; index++) {
+            submitPledge(roundIds.get(index), "a" + index, createShared("east:r" + index, 10));
+            submitPledge(roundIds.get(index), "b" + index, createShared("east:r" + (index + 1), 10));
+        }
+        return roundIds;
     }
 }

@@ -1,0 +1,86 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Irregular chains of one home's rounds, in which an outage or a cancellation can make a prediction wrong. */
+class RandomChainTest {
+    private static final int ROUND_COUNT = 14;
+    private static final List<String> OWNER_IDS = List.of("home", "east", "west", "north");
+
+    private static final class Workload extends Scenario {
+        private final SplittableRandom random;
+        private final List<String> roundIds = new ArrayList<>();
+
+        Workload(long seed) {
+            random = new SplittableRandom(seed);
+        }
+
+        void openRounds() {
+            List<String> resourceIds = new ArrayList<>();
+            for (int index = 0; index < ROUND_COUNT + 2; index++) {
+                resourceIds.add(pickOwner() + ":r" + index);
+                putResources(random.nextInt(12) == 0 ? 20 : 10, resourceIds.getLast());
+            }
+            for (int index = 0; index < ROUND_COUNT; index++) {
+                roundIds.add("home:c" + (100 + index));
+                openRound(roundIds.getLast(), createRoundTerms(20).setGraceMillis(random.nextInt(500, 3_000)));
+                for (int offset = random.nextInt(8) == 0 ? 2 : 1; offset >= 0; offset--) {
+                    submitPledge(
+                            roundIds.getLast(),
+                            "p" + index + "-" + offset,
+                            createShared(resourceIds.get(index + offset), 10));
+                }
+            }
+        }
+
+        void injectFault() {
+            federation.runUntil(DEADLINE + random.nextInt(200));
+            switch (random.nextInt(3)) {
+                case 0 -> federation.pause(pickOwner(), federation.getTimeMillis() + random.nextInt(6_000));
+                case 1 ->
+                    federation.execute(
+                            "home",
+                            Requests.OPERATOR,
+                            Requests.createCancel(roundIds.get(random.nextInt(ROUND_COUNT))));
+                default -> {}
+            }
+        }
+
+        private String pickOwner() {
+            return OWNER_IDS.get(random.nextInt(OWNER_IDS.size()));
+        }
+    }
+
+    @Test
+    void keepsEveryPromiseWhileRoundsYield() {
+        AtomicInteger yieldingRunCount = new AtomicInteger();
+        Seeds.checkAll(30, seed -> {
+            var workload = new Workload(seed);
+            workload.openRounds();
+            workload.injectFault();
+            workload.federation.runFor(60_000);
+
+            assertThatCode(() -> Promises.checkAll(workload.federation)).doesNotThrowAnyException();
+            assertThat(workload.roundIds)
+                    .allMatch(id -> workload.getRound(id).getSettled())
+                    .filteredOn(id -> workload.getRound(id).getStatus() == ROUND_STATUS_FINALIZED)
+                    .hasSizeGreaterThan(ROUND_COUNT / 3);
+            if (workload.roundIds.stream().anyMatch(id -> workload.hasRoundEvent(id, RoundEvent::hasGrantsYielded))) {
+                yieldingRunCount.incrementAndGet();
+            }
+        });
+        assertThat(yieldingRunCount).hasValueGreaterThan(10);
+    }
+}

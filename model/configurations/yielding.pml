@@ -1,0 +1,17 @@
+/* Two rounds each need all of the same two resources, and the earlier yields one. One must finalize. */
+#define ROUND_COUNT 2
+#define ORGANIZATION_COUNT 2
+#define PLEDGE_COUNT 4
+
+inline configure() {
+    capacityKw[0] = 1; capacityKw[1] = 1;
+    defineRound(0, 2, BIT(0));
+    defineRound(1, 2, BIT(0));
+    defineShared(0, 0, 0, 1);
+    defineShared(1, 0, 1, 1);
+    defineShared(2, 1, 0, 1);
+    defineShared(3, 1, 1, 1);
+    fresh = ALL_PLEDGES;
+    yieldingRounds = BIT(0);
+    minFinalizedCount = 1
+}
