@@ -91,5 +91,5 @@ Each result depends on the one before it, but a home knows all of its own rounds
 No owner changes, and an abort still needs the owner's report. The first two links do not yield, so ordinary contention keeps its strict order.
 `ContendedChainTest`'s 40 rounds are decided within 400 ms in place of 3.5 s, with the same 20 winners.
 
-A chain whose neighbors have different homes still takes a round trip a link. I expected it to finalize every second round too. It finalizes 17 of 40 under both versions:
-the chain outlasts its grace of 500 ms, and the timeouts reorder some neighbors. Every round that aborts has lost a resource to a finalized one.
+Nothing predicts a chain of capped rounds, or one whose neighbors have different homes. I expected the latter to finalize every second round too. With deadlines 1 ms apart it finalizes
+17 of 40 under both versions, and none parks. I did not trace why; a round that has both grants can decide before a recall arrives. Every round that aborts has a finalized neighbor.

@@ -2,6 +2,7 @@ package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.machine.StateMachine;
+import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.stream.Delivery;
@@ -82,6 +83,11 @@ public final class BlockExecutor {
     /** See {@link StateMachine#prepareDecisions}. */
     public boolean prepareDecisions() {
         return machine.prepareDecisions();
+    }
+
+    /** See {@link StateMachine#listBackgroundDecisions}. */
+    public List<BackgroundDecision> listBackgroundDecisions() {
+        return machine.listBackgroundDecisions();
     }
 
     public SealedBlock seal(ExecutedBlock block) {

@@ -120,6 +120,24 @@ final class ConditionGraph {
         leaves = Leaves.NONE;
     }
 
+    /** Shares the arrays of {@code source}, but has none of its terms and names. */
+    ConditionGraph(ConditionGraph source) {
+        pledges = List.of();
+        pledgedKw = source.pledgedKw;
+        addsToTotal = source.addsToTotal;
+        minKw = source.minKw;
+        pricesPerMwh = source.pricesPerMwh;
+        defaultThresholds = source.defaultThresholds;
+        resolvedCounters = source.resolvedCounters;
+        zoneCounters = source.zoneCounters;
+        resourceCounters = source.resourceCounters;
+        pledgeCounters = source.pledgeCounters;
+        leaves = source.leaves;
+        gates = source.gates;
+        gateCount = source.gateCount;
+        counterCount = source.counterCount;
+    }
+
     /** What linking needs of a pledge. */
     private record Names(String id, String resource, String zone, String replacedId, long requiredKw) {}
 

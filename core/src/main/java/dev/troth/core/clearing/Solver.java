@@ -60,6 +60,11 @@ public final class Solver {
         return new Solver(terms.toBuilder().setCapKw(capKw).build(), graph);
     }
 
+    /** Returns a solver that retains no pledge's terms and no name. It serves only a round that is decided. */
+    public Solver dropTerms() {
+        return new Solver(terms, new ConditionGraph(graph));
+    }
+
     /** Requires a round with a cap. */
     public StandbyOrder createStandbyOrder() {
         return new StandbyOrder(graph);

@@ -23,7 +23,7 @@ public interface ClosingRound {
     ClosingPledges getPledges();
 
     /** Returns the audience indexes of the organizations that the round probes before its deadline. */
-    BitSet findEarlyProbeReceivers();
+    BitSet findEarlyProbeReceivers(ToIntFunction<String> leads);
 
     String getOrganizationId(int audienceIndex);
 

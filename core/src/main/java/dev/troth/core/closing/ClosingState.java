@@ -170,7 +170,7 @@ public final class ClosingState {
         return new ClosingState(this);
     }
 
-    Solver getSolver() {
+    public Solver getSolver() {
         if (solver == null || compiledPledgeCount != round.getPledges().size()) {
             compiledPledgeCount = round.getPledges().size();
             solver = round.getPledges().compileSolver(round.getTerms(), round.getRules());

@@ -32,7 +32,7 @@ public final class EarlyGrants {
             return new Wait(round.getPlanningMillis());
         }
         long untilMillis = TimerQueue.NEVER;
-        BitSet owners = round.findEarlyProbeReceivers();
+        BitSet owners = round.findEarlyProbeReceivers(home.leads());
         for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
             long requestMillis = round.getEarlyRequestMillis(owner, home.leads());
             if (requestMillis > home.nowMillis()) {

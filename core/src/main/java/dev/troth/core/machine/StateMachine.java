@@ -4,6 +4,7 @@ import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.EscrowOutput;
 import dev.troth.core.organization.Retirements;
+import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
@@ -144,6 +145,11 @@ public final class StateMachine {
         return decisionPreparer.runStep(actors, timeMillis);
     }
 
+    /** Returns the large rounds that the last block postponed for the first time. Running the tasks is optional. */
+    public List<BackgroundDecision> listBackgroundDecisions() {
+        return actors.rounds.getLargeRounds().listNewDecisions();
+    }
+
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
         long warningMillis = Math.min(
@@ -230,6 +236,7 @@ public final class StateMachine {
         Rules previousRules = rules;
         rules = Rules.decode(block.getRulesVersion());
         actors.log.beginBlock(input.height, timeMillis, rules, block.getSaltSeed());
+        actors.rounds.getLargeRounds().beginBlock(Integer.toUnsignedLong(block.getMaxRoundWork()));
         long previousSkippedMillis = actors.clock.getSkippedMillis();
         actors.clock.advanceTime(actors.log, elapsedMillis, hasNewLeader, input.isBehindStall());
         actors.probes.skipOutage(timeMillis - elapsedMillis, actors.clock.getSkippedMillis() - previousSkippedMillis);

@@ -67,10 +67,16 @@ public final class AcceptedPledges implements ClosingPledges {
     // They cover the first scannedCount pledges, and are extended when read. Nothing stores them.
     private @Nullable BitSet owners;
     private @Nullable BitSet shared;
+    private int sharedCount;
     private int scannedCount;
 
     private int size;
     private long offerBytes;
+    /** Set only once the round accepts no more pledges. */
+    private @Nullable Solver solver;
+
+    private long stateChangeCount;
+
     /** Whether chunks drop their large offers from the heap. */
     private boolean released;
 
@@ -184,11 +190,28 @@ public final class AcceptedPledges implements ClosingPledges {
 
     @Override
     public Solver compileSolver(RoundTerms terms, Rules rules) {
+        if (solver != null) {
+            return solver;
+        }
         if (terms.getCapKw() == 0
                 && PledgeSets.select(size, this::isConditional).isEmpty()) {
             return Solver.compileUnconditional(terms, size, this::getKw, index -> getCountedKw(index) > 0);
         }
         return Solver.compile(terms, rules, viewCandidates());
+    }
+
+    @Nullable
+    Solver findSolver() {
+        return solver;
+    }
+
+    void setSolver(@Nullable Solver compiled) {
+        solver = compiled;
+    }
+
+    /** Returns how often a pledge's state has changed since this object was created. */
+    long getStateChangeCount() {
+        return stateChangeCount;
     }
 
     /** Returns a list that parses a pledge each time that it is read. */
@@ -269,6 +292,11 @@ public final class AcceptedPledges implements ClosingPledges {
         return Objects.requireNonNull(shared);
     }
 
+    int getSharedCount() {
+        scanNewPledges();
+        return sharedCount;
+    }
+
     BitSet selectDeclined() {
         return PledgeSets.select(size, this::isDeclined);
     }
@@ -292,7 +320,12 @@ public final class AcceptedPledges implements ClosingPledges {
     void updateState(int index, Consumer<AcceptedPledgeState.Builder> update) {
         AcceptedPledgeState.Builder state = getState(index).toBuilder();
         update.accept(state);
-        getChunk(index).setState(index % CAPACITY, state.build());
+        setState(index, state.build());
+    }
+
+    void setState(int index, AcceptedPledgeState state) {
+        stateChangeCount++;
+        getChunk(index).setState(index % CAPACITY, state);
         if (index / CAPACITY < size / CAPACITY) {
             markChanged(index / CAPACITY);
         }
@@ -373,6 +406,7 @@ public final class AcceptedPledges implements ClosingPledges {
             owners.set(getOwnerIndex(scannedCount));
             if (isShared(scannedCount)) {
                 shared.set(scannedCount);
+                sharedCount++;
             }
         }
     }

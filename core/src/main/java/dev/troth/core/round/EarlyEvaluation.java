@@ -19,14 +19,22 @@ final class EarlyEvaluation {
     /** A probe costs about as much as a pledge, so a round may not probe a large federation on the chance of one. */
     private static final int MAX_PROBED_AUDIENCE_SIZE = 16;
 
+    /** A member with such a lead is probed in any audience, because a later probe would cost the round that much. */
+    private static final int MIN_DISTANT_LEAD_MILLIS = 150;
+
     private EarlyEvaluation() {}
 
     /** The pledge that meets the target can come from any member, and too late for a probe after it. */
-    static BitSet findProbeReceivers(RoundActor round) {
+    static BitSet findProbeReceivers(RoundActor round, ToIntFunction<String> leads) {
         int audienceSize = round.getAudience().size();
-        return round.getPledgedKw() < round.getTargetKw() && audienceSize <= MAX_PROBED_AUDIENCE_SIZE
-                ? PledgeSets.select(audienceSize, _ -> true)
-                : round.getPledges().getOwners();
+        BitSet owners = round.getPledges().getOwners();
+        return round.getPledgedKw() >= round.getTargetKw()
+                ? owners
+                : PledgeSets.select(
+                        audienceSize,
+                        index -> audienceSize <= MAX_PROBED_AUDIENCE_SIZE
+                                || owners.get(index)
+                                || leads.applyAsInt(round.getOrganizationId(index)) >= MIN_DISTANT_LEAD_MILLIS);
     }
 
     /** Returns the next event, or null if the round must wait for a message or a timer. */

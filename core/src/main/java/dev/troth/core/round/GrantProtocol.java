@@ -43,7 +43,10 @@ enum GrantProtocol implements RoundProtocol {
 
     @Override
     public long getDueMillis(RoundActor round, Rules blockRules) {
-        return Math.min(round.getEvaluateAtMillis(), round.isOpen() ? round.getDeadlineMillis() : TimerQueue.NEVER);
+        // An open round whose time is after its deadline is postponed.
+        return round.isOpen() && round.getEvaluateAtMillis() == TimerQueue.NEVER
+                ? round.getDeadlineMillis()
+                : round.getEvaluateAtMillis();
     }
 
     @Override

@@ -11,6 +11,9 @@ import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundDecided;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +21,28 @@ import org.jspecify.annotations.Nullable;
  * and a checkpoint rewrites, only the others.
  */
 final class PledgeDispositions {
+    /** By disposition: the state that has no other field, which most pledges share. */
+    private static final Map<Integer, AcceptedPledgeState> PLAIN_STATES =
+            Disposition.getDescriptor().getValues().stream()
+                    .map(value -> AcceptedPledgeState.newBuilder()
+                            .setDispositionValue(value.getNumber())
+                            .build())
+                    .collect(Collectors.toMap(AcceptedPledgeState::getDispositionValue, state -> state));
+
     private PledgeDispositions() {}
 
     /** Returns the indexes of the deferred pledges. */
     static BitSet applyDecision(AcceptedPledges pledges, RoundDecided decision) {
-        Disposition defaultDisposition = getDefault(decision.getSummary());
+        int defaultDisposition = getDefault(decision.getSummary()).getNumber();
         for (int index = 0; index < pledges.size(); index++) {
-            Disposition disposition = decision.getDispositions().getDispositions(index);
-            if (disposition != defaultDisposition) {
-                pledges.updateState(index, state -> state.setDisposition(disposition));
+            int disposition = decision.getDispositions().getDispositionsValue(index);
+            if (disposition == defaultDisposition) {
+                continue;
+            }
+            if (pledges.getState(index).equals(AcceptedPledgeState.getDefaultInstance())) {
+                pledges.setState(index, Objects.requireNonNull(PLAIN_STATES.get(disposition)));
+            } else {
+                pledges.updateState(index, state -> state.setDispositionValue(disposition));
             }
         }
         BitSet deferred = new BitSet(0);

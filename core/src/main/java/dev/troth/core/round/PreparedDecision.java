@@ -65,8 +65,12 @@ public final class PreparedDecision {
                 && expected.getConditionInputsList().equals(decision.getConditionInputsList());
     }
 
-    private static void prepareDecision(RoundActor round) {
+    static @Nullable PreparedDecision create(RoundActor round) {
         Forecast forecast = Forecast.compute(round);
-        round.setPreparedDecision(forecast == null ? null : new PreparedDecision(round, forecast));
+        return forecast == null ? null : new PreparedDecision(round, forecast);
+    }
+
+    private static void prepareDecision(RoundActor round) {
+        round.setPreparedDecision(create(round));
     }
 }

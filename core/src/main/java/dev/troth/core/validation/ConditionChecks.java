@@ -53,7 +53,10 @@ final class ConditionChecks {
             }
             case PARTICIPANTS_AT_LEAST ->
                 checkRange(
-                        "participants_at_least", condition.getParticipantsAtLeast(), 1, Limits.MAX_PLEDGES_PER_ROUND);
+                        "participants_at_least",
+                        condition.getParticipantsAtLeast(),
+                        1,
+                        Limits.MAX_REQUIRED_PARTICIPANTS);
             case REQUIRES_PLEDGE -> checkId("requires_pledge", condition.getRequiresPledge());
             case REQUIRES_RESOURCE -> checkId("requires_resource", condition.getRequiresResource());
             case ALL_OF ->

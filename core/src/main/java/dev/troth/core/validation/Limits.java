@@ -4,7 +4,7 @@ package dev.troth.core.validation;
  * The limits on input. They keep 64-bit arithmetic exact:
  *
  * <ul>
- *   <li>a round's total is at most {@link #MAX_PLEDGES_PER_ROUND} x {@link #MAX_PLEDGE_KW} = 6.0e14 kW;
+ *   <li>a round's total is at most {@link #MAX_PLEDGES_PER_ROUND} x {@link #MAX_PLEDGE_KW} = 1e15 kW;
  *   <li>one pledge's energy is at most {@link #MAX_PLEDGE_KW} x {@link #MAX_WINDOW_MILLIS} = 7.9e18 kW ms;
  *   <li>an energy budget, one pledge's energy in a budget period, and the energy of everything that fits a budgeted
  *       resource's power in that period are each at most 2.7e18 kW ms, so the sum of all three fits as well.
@@ -55,7 +55,15 @@ public final class Limits {
     public static final long MAX_OFFER_BYTES_PER_HOME = 1L << 30;
 
     /** Counts every accepted pledge, including withdrawn and replaced ones. */
-    public static final int MAX_PLEDGES_PER_ROUND = 600_000;
+    public static final int MAX_PLEDGES_PER_ROUND = 1_000_000;
+
+    /**
+     * Keeps a round's requests and its outcome within the largest slice. Before rules version 4 it applies to all of a
+     * round's pledges.
+     */
+    public static final int MAX_SHARED_PLEDGES_PER_ROUND = 600_000;
+
+    public static final int MAX_REQUIRED_PARTICIPANTS = 600_000;
 
     public static final int MAX_CONDITION_DEPTH = 16;
     public static final int MAX_CONDITION_NODES = 1_024;

@@ -64,7 +64,8 @@ class ContendedChainTest extends Scenario {
     /** No home sees two neighbors, so none can predict an outcome. */
     @Test
     void decidesAChainOfAlternatingHomesWithoutAnAvoidableAbort() throws VerificationException {
-        List<String> roundIds = openChain(ROUND_COUNT, index -> index % 2 == 0 ? "home" : "north", GRACE_MILLIS);
+        List<String> roundIds =
+                openChain(ROUND_COUNT, index -> index % 2 == 0 ? "home" : "north", createRoundTerms(20));
 
         federation.runUntil(DEADLINE + 60_000);
 
@@ -73,13 +74,25 @@ class ContendedChainTest extends Scenario {
                     .as("round %d or a neighbor", index)
                     .isNotEmpty();
         }
+        Promises.checkAll(federation);
+    }
+
+    /** A cap makes a round's commitments unpredictable. */
+    @Test
+    void parksAndResumesAChainOfCappedRounds() throws VerificationException {
+        List<String> roundIds = openChain(
+                ROUND_COUNT, _ -> "home", createRoundTerms(20).setCapKw(20).setGraceMillis(GRACE_MILLIS));
+
+        federation.runUntil(DEADLINE + 60_000);
+
+        assertThat(listFinalized(roundIds)).hasSize(ROUND_COUNT / 2);
         assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));
         Promises.checkAll(federation);
     }
 
     @Test
     void usesTheCapacityOfARoundThatFailsAgainstThePrediction() throws VerificationException {
-        List<String> roundIds = openChain(7, _ -> "home", 3_000);
+        List<String> roundIds = openChain(7, _ -> "home", createRoundTerms(20));
         while (federation.getTimeMillis() < DEADLINE + 1_000
                 && !hasRoundEvent(roundIds.getFirst(), RoundEvent::hasDecided)) {
             federation.runUntil(Math.max(DEADLINE, federation.getTimeMillis() + 1));
@@ -104,16 +117,14 @@ class ContendedChainTest extends Scenario {
     }
 
     /** Each change of the home adds a millisecond to the deadline, which keeps the priorities in order. */
-    private List<String> openChain(int roundCount, IntFunction<String> homeIds, long graceMillis) {
+    private List<String> openChain(int roundCount, IntFunction<String> homeIds, RoundTerms.Builder terms) {
         List<String> roundIds = new ArrayList<>();
         long deadlineMillis = DEADLINE;
         putResources(10, "east:r0");
         for (int index = 0; index < roundCount; index++) {
             putResources(10, "east:r" + (index + 1));
             roundIds.add(homeIds.apply(index) + ":c" + (100 + index));
-            federation.openRound(
-                    roundIds.getLast(),
-                    createRoundTerms(20).setGraceMillis(graceMillis).setDeadlineMillis(deadlineMillis));
+            federation.openRound(roundIds.getLast(), terms.setDeadlineMillis(deadlineMillis));
             deadlineMillis += homeIds.apply(index).equals(homeIds.apply(index + 1)) ? 0 : 1;
         }
         federation.runFor(REPLY_MILLIS);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.RebuiltEscrow;
+import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.EncodedRow;
@@ -143,6 +144,7 @@ final class TestOrganization {
         BlockOutput output = machine.execute(input);
         // The restarted machine never prepares, and must give the same output.
         while (machine.prepareDecisions()) {}
+        machine.listBackgroundDecisions().forEach(BackgroundDecision::solveRound);
         BlockOutput restartedOutput = restarted.execute(restarted.prepare(height, block, deliveries, checkpointHeight));
         assertThat(describeOutput(restartedOutput))
                 .as("block %d of %s after a restart", height, id)

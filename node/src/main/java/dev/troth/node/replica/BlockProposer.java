@@ -72,6 +72,7 @@ final class BlockProposer {
     private final RulesActivator activator;
     private final MemorySettingPoller memorySetting;
     private final StageTimer timer;
+    private final BackgroundSolver solver;
     private final DownlinkMonitor downlink;
     private final HeapBudget heap;
     private final CommandQueue commands = new CommandQueue();
@@ -150,6 +151,7 @@ final class BlockProposer {
             RulesActivator activator,
             MemorySettingPoller memorySetting,
             StageTimer timer,
+            BackgroundSolver solver,
             BlockExecutor loadedState,
             long initialArchiveHeight) {
         this.initialHeight = Math.max(loadedState.getLoadedHeight(), initialArchiveHeight);
@@ -163,6 +165,7 @@ final class BlockProposer {
         this.activator = activator;
         this.memorySetting = memorySetting;
         this.timer = timer;
+        this.solver = solver;
         this.heap = new HeapBudget(environment.getMaxHeapBytes());
         this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
@@ -414,6 +417,7 @@ final class BlockProposer {
         if (rules.has(Feature.LOGGED_TIMER_WORK)) {
             block.setTimerWork(throttlesTimers ? StateMachine.THROTTLED_TIMER_WORK : TIMER_WORK);
             block.setCommonDeadlineWork(throttlesTimers ? 0 : COMMON_DEADLINE_WORK);
+            block.setMaxRoundWork(solver.getMaxRoundWork());
         } else {
             block.setThrottlesTimers(throttlesTimers);
         }

@@ -36,6 +36,7 @@ final class ExecutionPipeline {
     private final Certifier certifier;
     private final CheckpointWriter checkpoints;
     private final StageTimer timer;
+    private final BackgroundSolver solver;
     private final Consumer<SealedBlock> beforeSigning;
     private final Consumer<SealedBlock> onSealed;
 
@@ -62,6 +63,7 @@ final class ExecutionPipeline {
             Certifier certifier,
             CheckpointWriter checkpoints,
             StageTimer timer,
+            BackgroundSolver solver,
             Consumer<SealedBlock> beforeSigning,
             Consumer<SealedBlock> onSealed) {
         this.stages = stages;
@@ -70,6 +72,7 @@ final class ExecutionPipeline {
         this.certifier = certifier;
         this.checkpoints = checkpoints;
         this.timer = timer;
+        this.solver = solver;
         this.beforeSigning = beforeSigning;
         this.onSealed = onSealed;
         this.executedHeight = executor.getLoadedHeight();
@@ -124,6 +127,7 @@ final class ExecutionPipeline {
     void skipTo(long height, Consumer<ChainState> onLoaded, Runnable onSkipped) {
         stages.fold().execute(() -> {
             executor.loadCheckpoint();
+            solver.clearDecisions();
             executedHeight = executor.getLoadedHeight();
             if (executedHeight != height) {
                 throw new InvariantViolation(
@@ -173,6 +177,7 @@ final class ExecutionPipeline {
         executedHeight = block.height();
 
         stages.seal().execute(() -> sealBlock(block, executed));
+        solver.addDecisions(executor.listBackgroundDecisions());
         if (!isPreparingDecisions) {
             prepareDecisions();
         }

@@ -208,6 +208,7 @@ public final class Replica implements ReplicaService {
         memorySetting = new MemorySettingPoller(
                 replicaId, config.pledgeMemoryGib(), links, environment::getMonotonicNanos, this::listMemberIds);
         timer = new StageTimer(environment::getMonotonicNanos);
+        var solver = new BackgroundSolver(environment.createExecutor("solve"));
         proposer = new BlockProposer(
                 environment,
                 stages.propose(),
@@ -219,6 +220,7 @@ public final class Replica implements ReplicaService {
                 activator,
                 memorySetting,
                 timer,
+                solver,
                 executor,
                 archive.getHeight());
         router = new CommandRouter(
@@ -251,6 +253,7 @@ public final class Replica implements ReplicaService {
                 certifier,
                 checkpoints,
                 timer,
+                solver,
                 overdueEffects::inspectBlock,
                 proposer::onSealed);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, waiters, readiness::isCaughtUp);
