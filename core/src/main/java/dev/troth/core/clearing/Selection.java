@@ -21,6 +21,10 @@ public final class Selection {
         this.totalKw = totalKw;
     }
 
+    public boolean hasConditions() {
+        return graph.hasConditions();
+    }
+
     public BitSet getMembers() {
         return (BitSet) members.clone();
     }

@@ -113,10 +113,12 @@ final class Claims {
     }
 
     private void scanNewPledges() {
-        for (; scannedCount < pledges.size(); scannedCount++) {
-            if (pledges.isShared(scannedCount)) {
-                addPledge(scannedCount);
+        if (scannedCount < pledges.size()) {
+            BitSet shared = pledges.getShared();
+            for (int index = shared.nextSetBit(scannedCount); index >= 0; index = shared.nextSetBit(index + 1)) {
+                addPledge(index);
             }
+            scannedCount = pledges.size();
         }
     }
 

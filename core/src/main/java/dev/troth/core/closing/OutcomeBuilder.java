@@ -105,6 +105,9 @@ public final class OutcomeBuilder {
 
     /** An owner with one committed pledge needs none, because its decline leaves it no effect to withhold. */
     public void addConditionInputs(Selection selection, PeerRules peerRules) {
+        if (!selection.hasConditions()) {
+            return;
+        }
         ClosingPledges pledges = round.getPledges();
         BitSet members = selection.getMembers();
         int[] memberCounts = new int[pledges.getOwners().length()];

@@ -14,7 +14,9 @@ public final class Yields {
         ClosingState state = round.getClosingState();
         List<String> yieldedIds = resourceIds.stream()
                 .distinct()
-                .filter(id -> state.getClaims().findByResource(id) instanceof Claim claim && !claim.isYielded())
+                .map(state.getClaims()::findByResource)
+                .filter(claim -> claim != null && !claim.isYielded())
+                .map(claim -> claim.resourceId)
                 .toList();
         return yieldedIds.isEmpty() || !state.canYield() || nowMillis >= getEndMillis(round)
                 ? null

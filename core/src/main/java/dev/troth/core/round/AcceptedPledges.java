@@ -43,6 +43,7 @@ public final class AcceptedPledges implements ClosingPledges {
     static final int ABSENT = PledgeIndex.ABSENT;
     private static final int ORDINARY_OFFER_BYTES = 128;
     private static final long HEAP_BYTES_PER_PLEDGE = 32;
+    private static final int MIN_LARGE_SIZE = 1_024;
     private static final PledgeChunk[] NO_CHUNKS = {};
 
     private final String roundId;
@@ -64,11 +65,8 @@ public final class AcceptedPledges implements ClosingPledges {
     /** Built on first use, and dropped when the round stops accepting pledges. */
     private @Nullable PledgeIndex nameIndex;
 
-    // They cover the first scannedCount pledges, and are extended when read. Nothing stores them.
-    private @Nullable BitSet owners;
-    private @Nullable BitSet shared;
-    private int sharedCount;
-    private int scannedCount;
+    /** Extended when it is read, and in a large round with each full chunk. */
+    private @Nullable PledgeSummary summary;
 
     private int size;
     private long offerBytes;
@@ -145,6 +143,9 @@ public final class AcceptedPledges implements ClosingPledges {
             partialChunk = null;
         }
         int index = size++;
+        if (size % CAPACITY == 0 && size >= MIN_LARGE_SIZE) {
+            updateSummary();
+        }
         names.add(audience.getOrganizationId(ownerIndex), nameHash);
         return index;
     }
@@ -193,8 +194,7 @@ public final class AcceptedPledges implements ClosingPledges {
         if (solver != null) {
             return solver;
         }
-        if (terms.getCapKw() == 0
-                && PledgeSets.select(size, this::isConditional).isEmpty()) {
+        if (terms.getCapKw() == 0 && !hasConditions()) {
             return Solver.compileUnconditional(terms, size, this::getKw, index -> getCountedKw(index) > 0);
         }
         return Solver.compile(terms, rules, viewCandidates());
@@ -282,19 +282,20 @@ public final class AcceptedPledges implements ClosingPledges {
 
     @Override
     public BitSet getOwners() {
-        scanNewPledges();
-        return Objects.requireNonNull(owners);
+        return updateSummary().owners;
     }
 
     @Override
     public BitSet getShared() {
-        scanNewPledges();
-        return Objects.requireNonNull(shared);
+        return updateSummary().shared;
+    }
+
+    boolean hasConditions() {
+        return updateSummary().hasConditions;
     }
 
     int getSharedCount() {
-        scanNewPledges();
-        return sharedCount;
+        return updateSummary().sharedCount;
     }
 
     BitSet selectDeclined() {
@@ -309,8 +310,27 @@ public final class AcceptedPledges implements ClosingPledges {
     /** Returns the indexes in the audience of the organizations that made {@code pledges}. */
     BitSet findOwners(BitSet pledges) {
         BitSet ownerIndexes = new BitSet();
-        pledges.stream().forEach(index -> ownerIndexes.set(getOwnerIndex(index)));
+        int remainingCount = audience.size();
+        if (summary != null) {
+            remainingCount = getOwners().cardinality();
+        }
+        for (int index = pledges.nextSetBit(0);
+                index >= 0 && remainingCount > 0;
+                index = pledges.nextSetBit(index + 1)) {
+            int ownerIndex = getOwnerIndex(index);
+            remainingCount -= ownerIndexes.get(ownerIndex) ? 0 : 1;
+            ownerIndexes.set(ownerIndex);
+        }
         return ownerIndexes;
+    }
+
+    /** Returns the number of pledges of each member of the audience. */
+    int[] countByOwner() {
+        int[] counts = new int[audience.size()];
+        for (int index = 0; index < size; index += CAPACITY) {
+            getChunk(index).countByOwner(counts);
+        }
+        return counts;
     }
 
     AcceptedPledgeState getState(int index) {
@@ -338,6 +358,7 @@ public final class AcceptedPledges implements ClosingPledges {
             snapshot.fullChunks[chunkIndex] = getFullChunk(chunkIndex).createSnapshot();
         }
         snapshot.partialChunk = capturePartialChunk();
+        snapshot.summary = summary == null ? null : new PledgeSummary(summary);
         return snapshot;
     }
 
@@ -397,18 +418,14 @@ public final class AcceptedPledges implements ClosingPledges {
         storedChunkCount = size / CAPACITY;
     }
 
-    private void scanNewPledges() {
-        if (owners == null || shared == null) {
-            owners = new BitSet();
-            shared = new BitSet();
+    private PledgeSummary updateSummary() {
+        if (summary == null) {
+            summary = new PledgeSummary();
         }
-        for (; scannedCount < size; scannedCount++) {
-            owners.set(getOwnerIndex(scannedCount));
-            if (isShared(scannedCount)) {
-                shared.set(scannedCount);
-                sharedCount++;
-            }
+        while (summary.pledgeCount < size) {
+            summary.addPledges(getChunk(summary.pledgeCount));
         }
+        return summary;
     }
 
     private void markChanged(int chunkIndex) {

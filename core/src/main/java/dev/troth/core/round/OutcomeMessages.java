@@ -18,10 +18,39 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a decision, serialized as far as they depend on neither its time nor the round's chain hash. */
 final class OutcomeMessages {
+    private static final class OwnerDispositions {
+        final int[] indexes;
+
+        /** Each is a varint of one byte. */
+        final byte[] dispositions;
+
+        final List<DispositionDetail> details = new ArrayList<>();
+        int count;
+        boolean hasEffect;
+
+        OwnerDispositions(int pledgeCount) {
+            indexes = new int[pledgeCount];
+            dispositions = new byte[pledgeCount];
+        }
+
+        void writeField(WireWriter output) {
+            int mark = output.beginMessage(Outcome.DISPOSITIONS_FIELD_NUMBER);
+            int numbersMark = output.beginMessage(Dispositions.NUMBERS_FIELD_NUMBER);
+            for (int index : indexes) {
+                output.writeRawVarint(index + 1L);
+            }
+            output.endMessage(numbersMark);
+            output.writeBytes(Dispositions.DISPOSITIONS_FIELD_NUMBER, dispositions, 0, count);
+            details.forEach(detail -> output.writeMessage(Dispositions.DETAILS_FIELD_NUMBER, detail));
+            output.endMessage(mark);
+        }
+    }
+
     private final byte[] bytes;
 
     /** Where, in {@link #bytes}, each member's {@code ConditionInputs} field starts, and then its {@code Dispositions} field. */
@@ -33,7 +62,7 @@ final class OutcomeMessages {
     /** The round need not have applied {@code decision}. */
     OutcomeMessages(RoundActor round, RoundDecided decision) {
         Audience audience = round.getAudience();
-        Dispositions.@Nullable Builder[] dispositionsByOwner = splitDispositions(round, decision.getDispositions());
+        @Nullable OwnerDispositions[] dispositionsByOwner = splitDispositions(round, decision.getDispositions());
         @Nullable MessageLite[] inputsByOwner = new MessageLite[audience.size()];
         for (OwnerConditionInputs inputs : decision.getConditionInputsList()) {
             inputsByOwner[audience.findIndex(inputs.getOrganizationId())] = inputs.getInputs();
@@ -46,9 +75,10 @@ final class OutcomeMessages {
                 output.writeMessage(StreamMessage.CONDITION_INPUTS_FIELD_NUMBER, inputs);
             }
             offsets[2 * index + 1] = output.getSize();
-            Dispositions.Builder dispositions = dispositionsByOwner[index];
+            OwnerDispositions dispositions = dispositionsByOwner[index];
             if (dispositions != null) {
-                output.writeMessage(Outcome.DISPOSITIONS_FIELD_NUMBER, dispositions.build());
+                dispositions.writeField(output);
+                effectOwners.set(index, dispositions.hasEffect);
             }
             offsets[2 * index + 2] = output.getSize();
         }
@@ -108,26 +138,29 @@ final class OutcomeMessages {
     }
 
     /** Returns each member's part of {@code all}, or null for a bystander, and sums the committed pledges. */
-    private Dispositions.@Nullable Builder[] splitDispositions(RoundActor round, Dispositions all) {
+    private @Nullable OwnerDispositions[] splitDispositions(RoundActor round, Dispositions all) {
         AcceptedPledges pledges = round.getPledges();
-        Dispositions.@Nullable Builder[] dispositionsByOwner =
-                new Dispositions.Builder[round.getAudience().size()];
+        int[] counts = pledges.countByOwner();
+        @Nullable OwnerDispositions[] dispositionsByOwner = new OwnerDispositions[counts.length];
+        Arrays.setAll(
+                dispositionsByOwner,
+                ownerIndex -> counts[ownerIndex] == 0 ? null : new OwnerDispositions(counts[ownerIndex]));
+        boolean hasConditions = pledges.hasConditions();
         for (int index = 0; index < pledges.size(); index++) {
-            int ownerIndex = pledges.getOwnerIndex(index);
-            if (dispositionsByOwner[ownerIndex] == null) {
-                dispositionsByOwner[ownerIndex] = Dispositions.newBuilder();
-            }
-            dispositionsByOwner[ownerIndex].addNumbers(index + 1).addDispositionsValue(all.getDispositionsValue(index));
-            if (all.getDispositionsValue(index) == DISPOSITION_COMMITTED_VALUE) {
-                effectOwners.set(ownerIndex);
-                conditionalKw += pledges.isConditional(index) ? pledges.getCountedKw(index) : 0;
-            } else if (all.getDispositionsValue(index) == DISPOSITION_STANDBY_VALUE) {
-                effectOwners.set(ownerIndex);
+            OwnerDispositions own = Objects.requireNonNull(dispositionsByOwner[pledges.getOwnerIndex(index)]);
+            int disposition = all.getDispositionsValue(index);
+            own.indexes[own.count] = index;
+            own.dispositions[own.count++] = (byte) disposition;
+            own.hasEffect |= disposition == DISPOSITION_COMMITTED_VALUE || disposition == DISPOSITION_STANDBY_VALUE;
+            if (hasConditions && disposition == DISPOSITION_COMMITTED_VALUE && pledges.isConditional(index)) {
+                conditionalKw += pledges.getCountedKw(index);
             }
         }
         for (DispositionDetail detail : all.getDetailsList()) {
             int index = detail.getNumber() - 1;
-            dispositionsByOwner[pledges.getOwnerIndex(index)].addDetails(detail);
+            Objects.requireNonNull(dispositionsByOwner[pledges.getOwnerIndex(index)])
+                    .details
+                    .add(detail);
             if (detail.getCommittedKw() != 0 && pledges.isConditional(index) && pledges.getCountedKw(index) > 0) {
                 conditionalKw -= pledges.getKw(index) - detail.getCommittedKw();
             }

@@ -170,6 +170,12 @@ final class PledgeChunk {
         return getField(position, OWNER_AND_FLAGS) >>> FLAG_BIT_COUNT;
     }
 
+    void countByOwner(int[] counts) {
+        for (int position = 0; position < size; position++) {
+            counts[getOwnerIndex(position)]++;
+        }
+    }
+
     boolean hasFlag(int position, int flag) {
         return (getField(position, OWNER_AND_FLAGS) & flag) != 0;
     }

@@ -8,6 +8,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import dev.troth.proto.AcceptedPledgeState;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Dispositions;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundDecided;
 import java.util.BitSet;
@@ -51,6 +52,14 @@ final class PledgeDispositions {
             deferred.set(detail.getNumber() - 1, detail.getDeferred());
         }
         return deferred;
+    }
+
+    static int countCommitted(Dispositions dispositions) {
+        int count = 0;
+        for (int index = 0; index < dispositions.getDispositionsCount(); index++) {
+            count += dispositions.getDispositionsValue(index) == Disposition.DISPOSITION_COMMITTED_VALUE ? 1 : 0;
+        }
+        return count;
     }
 
     static Disposition getDisposition(AcceptedPledgeState state, @Nullable OutcomeSummary outcome) {

@@ -18,6 +18,8 @@ public final class PreparedDecision {
     private PreparedDecision(RoundActor round, Forecast forecast) {
         this.forecast = forecast;
         messages = new OutcomeMessages(round, forecast.getDecision());
+        // Each message memoizes its size, which spares the deciding block a pass.
+        var _ = forecast.getDecision().getSerializedSize();
     }
 
     /** Prepares the decision of an open round that has none, and returns the work done, in pledges. */

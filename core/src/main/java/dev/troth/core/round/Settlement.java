@@ -27,15 +27,9 @@ final class Settlement {
         this.outcomeHash = outcomeHash;
         activating = new BitSet(0);
         lost = new BitSet(0);
-        pledgeCounts = new int[audienceSize];
-        unapplied = new BitSet(audienceSize);
+        pledgeCounts = pledges.countByOwner();
+        unapplied = PledgeSets.select(audienceSize, ownerIndex -> pledgeCounts[ownerIndex] > 0);
         this.deferred = deferred;
-        for (int index = 0; index < pledges.size(); index++) {
-            int ownerIndex = pledges.getOwnerIndex(index);
-            if (pledgeCounts[ownerIndex]++ == 0) {
-                unapplied.set(ownerIndex);
-            }
-        }
     }
 
     Settlement(RoundRow row) {

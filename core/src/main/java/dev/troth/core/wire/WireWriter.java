@@ -132,6 +132,12 @@ public final class WireWriter {
         size += length;
     }
 
+    /** Writes one element of a packed field. */
+    public void writeRawVarint(long value) {
+        reserve(MAX_VARINT_SIZE);
+        size = putVarint(size, value);
+    }
+
     public int getSize() {
         return size;
     }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
