@@ -4,11 +4,11 @@
 
 [applying-outcomes](applying-outcomes.md), [avoidable-expiry](avoidable-expiry.md), [block-overhead](block-overhead.md), [certified-terms](certified-terms.md),
 [checkpoint-tail](checkpoint-tail.md), [closing-evaluation](closing-evaluation.md), [common-deadline-at-the-home](common-deadline-at-the-home.md),
-[confirmations-alternate-forever](confirmations-alternate-forever.md), [contended-rounds](contended-rounds.md),
+[common-deadline-collapse](common-deadline-collapse.md), [confirmations-alternate-forever](confirmations-alternate-forever.md), [contended-rounds](contended-rounds.md),
 [early-lock-of-false-condition](early-lock-of-false-condition.md), [early-request-blocks-a-sibling](early-request-blocks-a-sibling.md),
 [early-requests](early-requests.md), [early-taken-vote](early-taken-vote.md), [finalization-at-window-end](finalization-at-window-end.md),
 [firm-confirmation](firm-confirmation.md), [fresh-confirmation](fresh-confirmation.md), [freshness-bound-doubles](freshness-bound-doubles.md),
-[hard-limits](hard-limits.md), [idle-waiters](idle-waiters.md), [level-triggered-closing](level-triggered-closing.md), [packing-search](packing-search.md),
+[hard-limits](hard-limits.md), [idle-waiters](idle-waiters.md), [large-rounds](large-rounds.md), [level-triggered-closing](level-triggered-closing.md), [packing-search](packing-search.md),
 [partition-changes-outcome](partition-changes-outcome.md), [pinned-rules-version-3](pinned-rules-version-3.md),
 [precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md), [reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md),
 [reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md), [refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md),

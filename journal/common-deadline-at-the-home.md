@@ -72,11 +72,11 @@ opened stayed unused until the next block, which an idle home may not have for s
 | One message for all of a peer's outcomes | A receipt proves one `Outcome`, and released clients verify it. Leaves are hashed off the fold, in a third of its time |
 | Probing a large audience for a round below its target | A fifth of the benchmark's rounds never meet it. Among 60 organizations that is 59 probes for 40 pledges |
 | Aborting hopeless rounds after the others | Their firm holds would then exclude other rounds' shared pledges |
-| Predicting the losers of a chain of contended rounds | Not attempted. `gridlock --adjacent 2` still resolves one round trip at a time |
+| Predicting the losers of a chain of contended rounds | [Built later](contended-rounds.md#yielding-in-rules-version-4) |
 
 ## Exact rules of version 4
 
-A deadline is **common** if the home knows 256 undecided rounds, of any home, that have it.
+A deadline is **common** if the home knows 256 undecided rounds, of any home, that have it. It stays so for 2 s after it has passed, and until each of the home's rounds is decided or parked.
 
 - Its rounds ask every owner, the home included, 1 s early. Those that miss their target ask once they meet it.
 - The home probes each peer once more for all of them, 1.5 leads and at least 72 ms early.

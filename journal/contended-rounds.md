@@ -88,6 +88,9 @@ Each result depends on the one before it, but a home knows all of its own rounds
 | Predict from the state alone | The first link's holder is decided and gone, and its successor learns of that only when it can decide too |
 | **Request 0 for the claims that a predicted winner needs** | A wrong prediction inverts the priority of two rounds |
 
+After a block that decides a round with claims, the home predicts the outcomes of its waiting rounds, in priority order. A round that will abort, three or more links down a chain,
+**yields** the claims that a later round needs: it logs `grants_yielded`, and requests 0 for them. That ends when they are all that it lacks, or halfway through the first grace.
+
 No owner changes, and an abort still needs the owner's report. The first two links do not yield, so ordinary contention keeps its strict order.
 `ContendedChainTest`'s 40 rounds are decided within 400 ms in place of 3.5 s, with the same 20 winners.
 

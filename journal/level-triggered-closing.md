@@ -68,7 +68,7 @@ These bounds limit the work of one block:
 
 | What | Bound | Beyond it |
 | --- | --- | --- |
-| Timer work per block | The block's `timer_work`, in pledges, plus 4 per offer or command in the block, with each round counted as 10 plus its pledges, or as one for each 128 bytes of its offers if that is more, and one for each 128 steps of its searches | The block spends up to as much again on the timers that became due last, first for rounds that share their deadline with the fewest. The others wait for the next block. One round's evaluation is never split |
+| Timer work per block | The block's `timer_work`, in pledges, plus 4 per offer or command in the block, with each round counted as 10 plus its pledges, or as one for each 128 bytes of its offers if that is more, and one for each 128 steps of its searches | While a round of a common deadline is neither decided nor parked, the block also has its `common_deadline_work`, until one receiver's messages reach 4 MiB. It then spends up to `timer_work` again on the timers that became due last, first for rounds that share their deadline with the fewest. The others wait for the next block. One round's evaluation is never split |
 | Cancellations per block | 10,000 pledges, which count as timer work. One round is never split | `OVERLOADED` |
 | Grant work per block | 4,000 grants visited and reports, plus 4 per request in the block. A resource's pass is never split before 20,000 reports | Other resources' passes wait for the next block. After a pass over more than 4,000 grants, that resource's next waits 10 µs per grant |
 | Grant reports per block | 4 MiB, checked after each pass | The others follow in later blocks |
