@@ -57,7 +57,7 @@
 [archive-scrub](archive-scrub.md), [block-archive](block-archive.md), [block-transfer](block-transfer.md), [certified-formats](certified-formats.md),
 [damaged-last-log-record](damaged-last-log-record.md), [deleted-archive-segment](deleted-archive-segment.md),
 [deleted-spare-directory](deleted-spare-directory.md), [failed-archive-sync](failed-archive-sync.md), [failed-backup-sync](failed-backup-sync.md),
-[failed-log-sync](failed-log-sync.md), [interrupted-restore](interrupted-restore.md), [last-certificate-damaged](last-certificate-damaged.md),
+[failed-log-sync](failed-log-sync.md), [history-storage](history-storage.md), [interrupted-restore](interrupted-restore.md), [last-certificate-damaged](last-certificate-damaged.md),
 [log-scrub-halt](log-scrub-halt.md), [name-index](name-index.md), [overlapping-backups](overlapping-backups.md), [raft-log-store](raft-log-store.md),
 [read-outlasts-timeout](read-outlasts-timeout.md), [rebuilt-replica-readiness](rebuilt-replica-readiness.md), [restored-majority](restored-majority.md),
 [slow-archive-stalls-stream](slow-archive-stalls-stream.md), [slow-syncs-at-new-segment](slow-syncs-at-new-segment.md),

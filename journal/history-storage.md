@@ -1,0 +1,49 @@
+# Moving sealed history to object stores
+
+## Problem
+
+Every replica kept every block: an extrapolated 50 TB after five years, with no metric for disk space. The target was at most 20 bytes a
+pledge on a replica, with every old round still exportable.
+
+## Decisions
+
+| Question | Chosen | Rejected, by reasoning and not by measurement |
+| --- | --- | --- |
+| What are two independent copies? | Two configured stores. A probe with different content in each detects two names of one storage | One store and another replica's disk: that disk never shrinks |
+| Whose segment is stored? | The leader's, which the others adopt. Segments differ between replicas in signatures and record boundaries, so a follower compares blocks and not bytes | One upload for each replica: 6 copies, and a replacement uploads the history again |
+| Object format | The unchanged log file in 2 MiB chunks, named by SHA-256, behind a read-only `DiskFile`. The record reader is reused, and a store needs only put and get | Whole files with range reads: multipart uploads, and only a CRC for each read |
+| What authenticates a stored segment? | Its certificates, and the `previous_hash` of the next block. So passes go from new to old, and an empty replica repairs its recent blocks first | Certificates alone: retired keys could forge a segment |
+| When is a segment acknowledged? | The verification collects each receiver's end sequence | The lowest unacknowledged height: one silent peer would keep all later segments |
+| Client | The AWS SDK with its URL connection client (8.6 MB), with every setting explicit | Its Netty client, which would share the server's Netty version |
+
+The local manifest holds block 1 and each block that ends a key epoch, because every start reads those. `findBlock`, which Raft and the
+archive stage call, never reaches a store. Old reads have their own executors. The first design let them share the executor for
+receipts, where one old retry would have delayed, and then failed, a whole batch of recent ones.
+
+## Results
+
+2 organizations of 3 replicas, SeaweedFS 4.18 and a directory, all on 4 cores of a heavily loaded machine. 984,280 pledges, one run.
+
+| Measure | Result |
+| --- | --- |
+| Archive of one replica of each organization | 387 MB before; 82 MB after, which is two local segments each. A manifest has about 0.8 KB |
+| State of the same two | 126 MB, or **128 bytes a pledge. The target of 20 is missed** |
+| One segment of 30 to 50 MB | 4 to 15 s to verify and delete |
+| All replicas of one organization killed 4 times during the first upload | Nothing lost. About 40 MB of objects remained that no manifest names, because each leader uploads its own bytes. Nothing deletes them |
+| A replaced replica | Adopted 4 segments within 25 s of its start, uploaded nothing, and fetched 25,254 of 88,597 blocks from the others |
+| The oldest round | Exported and verified from the new replica in 1.6 s. With all replicas stopped: 16 s, because without an index it searches the blocks |
+| Replay of 94,119 blocks, and a backup | 30 s and 34 s |
+
+The miss: the state keeps each pledge's name and result, each round and the feeds, and the pledge path reads it. Names alone, with their
+index, take 28 bytes a pledge, so even moving all other rows would miss 20. Nothing was tried there. A history of 40 million pledges was not run.
+
+A replacement still reads and verifies the whole history once, in the background, and so does each scrub.
+
+## Tests
+
+`OffloadCrashTest` interrupts an upload and a deletion before each change to a disk, with a kill, a power loss, or both. These planted bugs
+each failed a test: no directory sync in a store, no file sync in a store, reading back one copy, no probe, no check of
+acknowledgements, and no check of the rules version. All but the first were planted together.
+
+The S3 test timed out at its second write. I first suspected the client, and then the number of volumes that the server creates. A
+new SeaweedFS accepts one write, and blocks the next until it has run for 15 s; `curl` showed a similar wait. The test now waits for two writes.
