@@ -33,6 +33,7 @@ The seeded tests, the simulation and the model all retire an organization that k
 | Check | Finding |
 | --- | --- |
 | Spin, `retired-home` and `retired-owner`: 116,901 and 205,515 states | No violation. Five planted bugs are caught |
+| 400 simulated seeds in both profiles, with the probe in each and a cross-log audit in half | No failure, with 2,098 abandoned pledges. Both planted bugs fail seed 5 |
 | Faults planted in the audit's input | It had no check for an abandonment without a retirement, or for one that released its hold. It has both now |
 | The simulation's check of explanations | It assumed that a settled round of version 4 knows whether each effect was issued. A home that has retired the owner cannot know |
 | A participant's bundle | It can hold an outcome that arrived after the retirement and was ignored. Only the `Abandoned` message shows that |

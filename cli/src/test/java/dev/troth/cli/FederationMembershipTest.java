@@ -36,12 +36,16 @@ class FederationMembershipTest {
         exports = setUp.lines().findFirst().orElseThrow() + "\n";
         try (var opened = new ManualRunner(directory)) {
             runner = opened;
-            runner.runScript(setUp + "troth resource put org-01:plant --capacity 10MW\n");
+            runner.runScript(setUp + """
+                    troth token create org-01:agent --role agent > agent.token
+                    troth token create org-01:auditor --role auditor > auditor.token
+                    troth resource put org-01:plant --capacity 10MW --agent agent
+                    """);
             Cluster cluster = Cluster.open(runner.getClusterDirectory());
             Files.copy(cluster.getFederationFile(), directory.resolve("initial.json"));
-            try (TrothClient agent = connectClient(cluster);
-                    TrothClient streamingAgent = connectClient(cluster);
-                    TrothClient reader = connectClient(cluster);
+            try (TrothClient agent = connectClient(cluster, "agent");
+                    TrothClient streamingAgent = connectClient(cluster, "agent");
+                    TrothClient auditor = connectClient(cluster, "auditor");
                     PledgeStream stream = streamingAgent.openPledgeStream()) {
                 admitOrganization();
                 assertThat(await(agent.submitPledge(createPledge("org-03:new", "called")))
@@ -51,14 +55,14 @@ class FederationMembershipTest {
                                 .isAccepted())
                         .isTrue();
                 runScript("troth cancel org-03:new --organization org-03\n");
-                assertThat(await(reader.awaitOutcome("org-03:new")).getStatus())
+                assertThat(await(auditor.awaitOutcome("org-03:new")).getStatus())
                         .isEqualTo(RoundStatus.ROUND_STATUS_ABORTED);
 
                 retireOrganization();
-                assertThat(await(reader.awaitOutcome("org-02:lost")).getStatus())
+                assertThat(await(agent.awaitOutcome("org-02:lost")).getStatus())
                         .isEqualTo(RoundStatus.ROUND_STATUS_ABANDONED);
             }
-            assertThat(readRoundsInPython(cluster)).isEqualTo("ABORTED ABANDONED\n");
+            assertThat(readRoundsInPython()).isEqualTo("ABORTED ABANDONED\n");
             assertThat(runScript("""
                     troth audit export org-02:lost --participant --output lost.bundle
                     troth audit verify lost.bundle --federation $TROTH_DIR/federation.json --allow-unsettled
@@ -85,13 +89,12 @@ class FederationMembershipTest {
                 """ + ManualRunner.readBlocks(PAGE, "retirement").getFirst());
     }
 
-    private String readRoundsInPython(Cluster cluster) throws Exception {
+    private String readRoundsInPython() throws Exception {
         Files.writeString(directory.resolve("read.py"), """
                 from troth import Client, Federation
                 client = Client(Federation.load("initial.json"), "org-01", "%s", timeout=120)
                 print(client.get_round("org-03:new")["status"], client.get_round("org-02:lost")["status"])
-                """.formatted(
-                        cluster.getOrganizations().getFirst().adminToken()));
+                """.formatted(readToken("agent")));
         return runScript("PYTHONPATH='%s' %s -B read.py\n"
                 .formatted(ManualRunner.REPOSITORY.resolve("python"), PythonClientTest.findInterpreter()));
     }
@@ -100,12 +103,16 @@ class FederationMembershipTest {
         return runner.runScript(exports + script);
     }
 
-    private static TrothClient connectClient(Cluster cluster) {
+    private String readToken(String name) throws IOException {
+        return Files.readString(directory.resolve(name + ".token")).strip();
+    }
+
+    private TrothClient connectClient(Cluster cluster, String tokenName) throws IOException {
         ClusterOrganization organization = cluster.getOrganizations().getFirst();
         return TrothClient.newBuilder()
                 .setUrls(organization.getUrls())
                 .setOrganization(organization.id())
-                .setToken(organization.adminToken())
+                .setToken(readToken(tokenName))
                 .setFederation(cluster.getFederation())
                 .setTimeout(Duration.ofMinutes(2))
                 .build();
