@@ -93,6 +93,7 @@ After a block that decides a round with claims, the home predicts the outcomes o
 
 No owner changes, and an abort still needs the owner's report. The first two links do not yield, so ordinary contention keeps its strict order.
 `ContendedChainTest`'s 40 rounds are decided within 400 ms in place of 3.5 s, with the same 20 winners.
+On six replica processes that shared 4 cores, without added delay, one run of `troth bench gridlock --adjacent 2 --rate 100` finalized 48 of 96 with a p99 of 536 ms, and passed the checker.
 
 Nothing predicts a chain of capped rounds, or one whose neighbors have different homes. I expected the latter to finalize every second round too. With deadlines 1 ms apart it finalizes
 17 of 40 under both versions, and none parks. I did not trace why; a round that has both grants can decide before a recall arrives. Every round that aborts has a finalized neighbor.

@@ -36,7 +36,7 @@ Before, the first evaluation found the owner stale, so the home needed two long 
 | | The home's fold, for a decline | 493, 1,064, 452 | 49, 104, 45 |
 | 1,000,000 plain, one run | The home's fold, its other thread, and the owner's fold | Refused | 117, 225, 932 |
 
-On replica processes, `troth bench aligned --aligned-rounds 2 --round-size 30000` passed the history checker, with a replay. Those processes were short of CPU, so the run has no useful times.
+On replica processes, `troth bench aligned --aligned-rounds 2 --round-size 30000` passed the history checker, and so did `stampede --pledges 30000`. Those processes were short of CPU, so the runs have no useful times.
 
 ## Still open
 
