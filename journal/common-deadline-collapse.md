@@ -54,7 +54,7 @@ The growing limit is no better than the fixed one, which is simpler.
 - A home that did not collapse sends its first outcomes later, so at a slowdown of 2 the median rose by about 80 ms. Other inputs wait behind that block too.
 - At a slowdown of 16 the early requests outlast the deadline, and the rounds wait for two lagged round trips.
 - The 56,000 `Applied` of the busiest home then queue ahead of the reports for its few contended rounds.
-- A leader that throttles timers for a slow checkpoint logs no `common_deadline_work`.
+- A leader whose last checkpoint is not stored after 2 s logs no `common_deadline_work`. It first omitted that only once timers had a backlog, and `LongBlockTest` showed that the larger block then bypassed the throttle.
 
 ## Not built
 

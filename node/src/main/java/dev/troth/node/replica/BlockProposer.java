@@ -383,8 +383,12 @@ final class BlockProposer {
     /** A backlog can change rows faster than they are stored, and the next checkpoint would then stall every round. */
     private boolean mustThrottleTimers(Leadership current, long nowNanos) {
         return sealed.hasTimerBacklog()
-                && current.checkpointPacer.isPostponed(nowNanos, checkpoints.getStoredHeight())
+                && isStoreBehind(current, nowNanos)
                 && getLastRules(current).has(Feature.THROTTLED_TIMERS);
+    }
+
+    private boolean isStoreBehind(Leadership current, long nowNanos) {
+        return current.checkpointPacer.isPostponed(nowNanos, checkpoints.getStoredHeight());
     }
 
     private long getTimerDelayNanos(Leadership current, long timeMillis) {
@@ -416,7 +420,7 @@ final class BlockProposer {
         boolean throttlesTimers = mustThrottleTimers(current, nowNanos);
         if (rules.has(Feature.LOGGED_TIMER_WORK)) {
             block.setTimerWork(throttlesTimers ? StateMachine.THROTTLED_TIMER_WORK : TIMER_WORK);
-            block.setCommonDeadlineWork(throttlesTimers ? 0 : COMMON_DEADLINE_WORK);
+            block.setCommonDeadlineWork(isStoreBehind(current, nowNanos) ? 0 : COMMON_DEADLINE_WORK);
             block.setMaxRoundWork(solver.getMaxRoundWork());
         } else {
             block.setThrottlesTimers(throttlesTimers);
