@@ -51,6 +51,7 @@ addresses meanwhile, and the key rotation sends every peer such a message, so th
 - Halting such a disk was wrong too. The second survivor of five can hear the new term from a restored replica just before the declaration reaches it.
 - Making only the survivor say that it is not current was not enough: a second survivor, or a restored backup, looks like a running majority.
 - A log that is as long as a restored archive need not contain it: a deposed leader's last blocks are uncommitted. That combination is refused.
+- The comparison first read only the local archive, so an offloaded or damaged block looked like another history. An unreadable block is now a retryable error.
 
 `declare-disk-intact` for empty disks still asks no peer, because the manual of 0.3.0 describes it. The wait reason now names `recover-site` first.
 

@@ -200,23 +200,18 @@ final class GroupMember {
         declaredIncarnations = Map.copyOf(answeredIncarnations);
     }
 
-    /** Returns why {@link #recoverSite} would be unsafe, or null. {@code receivedHeaders} has the last header that each peer holds. */
+    /** Returns why {@link #recoverSite} would be unsafe, or null. {@code unarchivedHeaders} has each peer's last header, unless the archive has it. */
     @Nullable
-    String findSiteRefusal(Map<String, BlockHeader> receivedHeaders) {
+    String findSiteRefusal(Map<String, BlockHeader> unarchivedHeaders) {
         String refusal = declarationRules.findSiteRefusal();
         if (refusal != null) {
             return refusal;
         }
         // Otherwise the archive replaces the log.
         boolean continuesLog = recovery.hasLogWithCertifiedBlocks();
-        for (var entry : receivedHeaders.entrySet()) {
+        for (var entry : unarchivedHeaders.entrySet()) {
             long height = entry.getValue().getHeight();
-            ByteString block = height > 0 && height <= certifiedHeight
-                    ? local.archiveReader().apply(height)
-                    : null;
-            if (height > certifiedHeight && continuesLog) {
-                block = restored.readBlock(height);
-            }
+            ByteString block = height > certifiedHeight && continuesLog ? restored.readBlock(height) : null;
             // A block has a random salt and its leader's term, so equal inputs imply an equal log up to that height.
             if (block == null
                     || !Hashes.hashInputs(block).equals(entry.getValue().getInputsHash())) {

@@ -162,8 +162,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Void> recoverSite(Map<String, BlockHeader> receivedHeaders, Runnable beforeEffect) {
-        return applyDeclaration(started -> started.findSiteRefusal(receivedHeaders), started -> {
+    public CompletableFuture<Void> recoverSite(Map<String, BlockHeader> unarchivedHeaders, Runnable beforeEffect) {
+        return applyDeclaration(started -> started.findSiteRefusal(unarchivedHeaders), started -> {
             beforeEffect.run();
             started.recoverSite(Objects.requireNonNull(listener)::readLeaderTerm);
         });

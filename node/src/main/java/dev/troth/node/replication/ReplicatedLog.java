@@ -69,10 +69,10 @@ public interface ReplicatedLog {
     CompletableFuture<Void> checkSiteRecovery();
 
     /**
-     * Makes all members continue from this replica's history, unless it lacks one of {@code receivedHeaders}, the last header that each
-     * peer holds. Fails, or runs {@code beforeEffect}, as {@link #declareDiskIntact} does.
+     * Makes all members continue from this replica's history, unless its log lacks a block of {@code unarchivedHeaders}: each peer's
+     * last header that the archive lacks. Fails, or runs {@code beforeEffect}, as {@link #declareDiskIntact} does.
      */
-    CompletableFuture<Void> recoverSite(Map<String, BlockHeader> receivedHeaders, Runnable beforeEffect);
+    CompletableFuture<Void> recoverSite(Map<String, BlockHeader> unarchivedHeaders, Runnable beforeEffect);
 
     /**
      * Lets the running processes of this group begin a history on empty disks, on an operator's word that it has never had one. Fails, or

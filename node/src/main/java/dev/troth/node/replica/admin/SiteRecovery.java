@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Continues an organization that has lost a majority of its disks from this replica, if every peer confirms that it has seen no other
@@ -36,8 +37,27 @@ public record SiteRecovery(
         return log.checkSiteRecovery().thenCompose(_ -> {
             List<String> peerIds = listPeerIds();
             return peers.surveyPeers(peerIds)
-                    .thenCompose(reports -> log.recoverSite(extractHeaders(peerIds, reports), beforeEffect));
+                    .thenCompose(reports -> removeArchivedHeaders(extractHeaders(peerIds, reports)))
+                    .thenCompose(headers -> log.recoverSite(headers, beforeEffect));
         });
+    }
+
+    /** A block that cannot be read fails with {@code UNAVAILABLE}, because it is no sign of another history. */
+    private CompletableFuture<Map<String, BlockHeader>> removeArchivedHeaders(Map<String, BlockHeader> headers) {
+        Map<String, BlockHeader> remaining = new ConcurrentSkipListMap<>(headers);
+        CompletableFuture<?>[] reads = headers.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().getHeight() > 0 && entry.getValue().getHeight() <= initialHeight)
+                .map(entry -> CompletableFuture.runAsync(
+                        () -> remaining.remove(
+                                entry.getKey(), readHeader(entry.getValue().getHeight())),
+                        history.selectExecutor(entry.getValue().getHeight(), log.getExecutor())))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(reads).thenApply(_ -> remaining);
+    }
+
+    private BlockHeader readHeader(long height) {
+        return Certificates.getTrustedHeader(history.readBlock(height).getCertificate());
     }
 
     private List<String> listPeerIds() {
