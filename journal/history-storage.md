@@ -33,6 +33,10 @@ receipts, where one old retry would have delayed, and then failed, a whole batch
 | A replaced replica | Adopted 4 segments within 25 s of its start, uploaded nothing, and fetched 25,254 of 88,597 blocks from the others |
 | The oldest round | Exported and verified from the new replica in 1.6 s. With all replicas stopped: 16 s, because without an index it searches the blocks |
 | Replay of 94,119 blocks, and a backup | 30 s and 34 s |
+| p99 deadline-to-effect at 556 pledges/s beside 3 old reads a second, in alternating runs of 12 s | Stores healthy: 101, 67 and 84 ms. Server paused and directory gone: 62, **1,279** and 29 ms. No pledge failed, and old reads got 503 or 429 |
+
+An earlier pair of runs had 191 ms with healthy stores and 1,293 ms without. In both slow runs the load generator itself was 330 to 460 ms late,
+and in the earlier one a leader resigned for syncs of 50 ms. That points to the machine, but it was not repeated on a quiet one.
 
 The miss: the state keeps each pledge's name and result, each round and the feeds, and the pledge path reads it. Names alone, with their
 index, take 28 bytes a pledge, so even moving all other rows would miss 20. Nothing was tried there. A history of 40 million pledges was not run.
