@@ -86,7 +86,7 @@ pledge, let a home open only 4,632 rounds among 60 organizations. Only the last 
 The windows of all homes add up to at most 32 MiB, which equals what 64 homes could always announce. So no home needs to know a heap. A healthy member
 releases each quarter of a window, and a home sends the deferred rounds by deadline. A round that is decided first is announced directly before its outcome,
 which retires it, so every member still logs every round. A round that opens within 10 minutes of its deadline has a second window, or day-ahead rounds
-would hide an emergency from a full member.
+would hide an emergency from a full member. A deferred one at first waited for the first window, and so for those rounds; it now keeps its right to the second.
 
 A queue for each member would take about 165 MB for 70,000 rounds and 59 stopped members. The home instead keeps one bit for each member in the round, and
 one sorted set of those rounds.

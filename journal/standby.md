@@ -68,7 +68,8 @@ Silence was known only from effects, so such an owner counted as healthy. Its pl
 | Probe before every call | Without `max_kw`, the next call repairs the mistake, so the round trip buys little |
 | **Probe before a call under `max_kw`** | That call and the notice take a round trip longer, or about 1 s longer beside a stopped owner |
 
-An overdue owner is still called last: omitting it would make a notice final because of a pause of 2 s.
+An overdue owner is still called last: omitting it would make a notice final because of a pause of 2 s. At first "last" meant once no other owner had standby. So that pause still caused
+the notice if the others' standby did not fit `max_kw`, and a stand-down if it was too little for `required_kw`. Both now count every owner's standby.
 
 ## Behavior in release 0.4.0
 
@@ -81,6 +82,6 @@ The home **expects** each effect that is not declined, expired, lost, deferred o
    After 2 million solver steps it omits only prefixes.
 
 With `max_kw` a call cannot be made good, so the home first probes the owners, unless `confirm_firm_pledges` is false. The call and the notice wait one more round trip, or until
-a stopped owner is [overdue](../docs/protocol.md#freshness). An overdue owner is called only once no other has standby.
+a stopped owner is [overdue](../docs/protocol.md#freshness). An overdue owner is called only once no other standby can be.
 
 A call precedes the notice, so an owner anticipates that notice only for a condition that names its own pledges or resources.

@@ -105,6 +105,15 @@ final class ContingencyModel {
                 && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw();
     }
 
+    /** Returns whether the wait of {@link #awaitsStandbyOwner} will end, by an answer or a timeout. */
+    boolean probesStandbyOwner(HomeModel home) {
+        return awaitsStandbyOwner(home)
+                && round.pledges.stream()
+                        .anyMatch(pledge -> pledge.isCallable()
+                                && home.probes.isAwaited(pledge.organizationId)
+                                && home.probes.hasUnansweredProbe(pledge.organizationId));
+    }
+
     private void checkAccepted(Offer offer) {
         boolean counts = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(terms.getProduct()));
         if ((terms.hasMaxPricePerMwh() && offer.getTerms().getPricePerMwh() > terms.getMaxPricePerMwh())
@@ -158,6 +167,11 @@ final class ContingencyModel {
         if (!canCall(timeMillis) || solver.sumCalledKw(solveExpected()) >= terms.getTargetKw()) {
             violations.add(STANDBY, "round %s called at %d, too late or without a shortfall", round.id, timeMillis);
         }
+        // A call can restore the condition of every live pledge.
+        long previousLiveKw = round.pledges.stream()
+                .filter(HomePledge::isLive)
+                .mapToLong(pledge -> pledge.committedKw)
+                .sum();
         for (int position = 0; position < called.size(); position++) {
             HomePledge pledge = called.get(position);
             pledge.disposition = DISPOSITION_COMMITTED;
@@ -178,7 +192,7 @@ final class ContingencyModel {
             }
         }
         checkMaximum(sumRemainingKw());
-        checkSupport(called, expected);
+        checkSupport(called, expected, previousLiveKw);
         HomePledge last = called.stream().max(createCallOrder()).orElseThrow();
         if (solver.sumCalledKw(solver.solveCalled(
                                 pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
@@ -190,17 +204,18 @@ final class ContingencyModel {
         }
     }
 
-    private void checkSupport(List<HomePledge> called, BitSet expected) {
+    private void checkSupport(List<HomePledge> called, BitSet expected, long previousLiveKw) {
         Set<String> unreachableIds = findUnreachableOwnerIds();
         if (called.stream().anyMatch(pledge -> unreachableIds.contains(pledge.organizationId))) {
             violations.add(STANDBY, "round %s called an owner that has not answered a timeout", round.id);
         }
         ClosingModel closing = Objects.requireNonNull(round.closing);
         if (terms.getMaxKw() != 0 && canCall(changeMillis + ProbeModel.TOLERANCE_MILLIS)) {
-            boolean hasAlternative = round.pledges.stream()
-                    .anyMatch(pledge -> pledge.isCallable()
-                            && !unreachableIds.contains(pledge.organizationId)
-                            && !closing.isOverdue(pledge.organizationId));
+            long freeKw = terms.getMaxKw() - previousLiveKw;
+            boolean hasAlternative = Stream.concat(streamUnconditionalStandby(), called.stream())
+                    .anyMatch(pledge -> !getTerms(pledge).hasCondition()
+                            && !closing.isOverdue(pledge.organizationId)
+                            && pledge.kw <= freeKw);
             if (called.stream()
                     .map(pledge -> pledge.organizationId)
                     .anyMatch(id -> closing.isOverdue(id) ? hasAlternative : !closing.hasRecentAnswer(id))) {

@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -49,6 +50,7 @@ final class OrganizationModel {
     private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
     private final Map<String, Long> receivedCountsBySender = new HashMap<>();
+    private final Set<RoundModel> delayedNoticeRounds = new LinkedHashSet<>();
     private final Set<RoundModel> changedRounds = new HashSet<>();
 
     OrganizationModel(String id, Set<String> faultyIds, Violations violations) {
@@ -86,6 +88,7 @@ final class OrganizationModel {
         }
         block.getOutgoingList().forEach(this::checkStreamSequence);
         changedRounds.forEach(RoundModel::endBlock);
+        changedRounds.stream().filter(RoundModel::hasDelayedNotice).forEach(delayedNoticeRounds::add);
         changedRounds.clear();
         if (context.getVersion().includesVersion2()) {
             effects.endBlock(context);
@@ -94,6 +97,8 @@ final class OrganizationModel {
         if (context.getVersion().includesVersion4()) {
             escrow.grants.endBlock();
             home.probes.endBlock(context);
+            delayedNoticeRounds.forEach(RoundModel::checkDelayedNotice);
+            delayedNoticeRounds.removeIf(round -> !round.hasDelayedNotice());
             new GrantMessageChecker(id, context, violations).check(events);
             retirements.endBlock(context);
         }

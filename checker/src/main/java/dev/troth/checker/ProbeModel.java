@@ -115,6 +115,11 @@ final class ProbeModel {
                         || timeMillis - peer.getRequestTimeMillis() > peer.getRoundTripMillis() + TOLERANCE_MILLIS);
     }
 
+    boolean hasUnansweredProbe(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && !peer.unansweredMillis.isEmpty();
+    }
+
     /** Returns whether an owner may warn that the home {@code peerId} is unreachable. */
     boolean isUnreachable(String peerId) {
         if (isDisconnected.test(peerId)) {

@@ -104,6 +104,8 @@ final class RoundModel {
     private Map<String, Integer> indexesById = new HashMap<>();
     private @Nullable RoundSolver solver;
 
+    private long noticeDeadlineMillis = Long.MAX_VALUE;
+
     RoundModel(String id, RoundOpened opened, HomeModel home, Violations violations) {
         this.id = id;
         this.homeId = Identifiers.getOrganizationId(id);
@@ -242,6 +244,22 @@ final class RoundModel {
     void endBlock() {
         if (settlement != null && !contingencies.awaitsStandbyOwner(home)) {
             settlement.checkNoticeIsSent("ended a block");
+        }
+        releaseSolver();
+    }
+
+    boolean hasDelayedNotice() {
+        return settlement != null && settlement.isNoticeDue();
+    }
+
+    /** Call it after each block while {@link #hasDelayedNotice}. A backlog of timers may delay the round's evaluation. */
+    void checkDelayedNotice() {
+        if (settlement == null || !hasDelayedNotice() || contingencies.probesStandbyOwner(home)) {
+            noticeDeadlineMillis = Long.MAX_VALUE;
+        } else if (home.timeMillis > noticeDeadlineMillis) {
+            settlement.checkNoticeIsSent("waited for no probe");
+        } else {
+            noticeDeadlineMillis = Math.min(noticeDeadlineMillis, home.timeMillis + ProbeModel.TOLERANCE_MILLIS);
         }
         releaseSolver();
     }

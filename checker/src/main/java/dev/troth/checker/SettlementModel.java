@@ -54,6 +54,10 @@ final class SettlementModel {
         }
     }
 
+    boolean isNoticeDue() {
+        return noticeDue;
+    }
+
     void checkNoticeIsSent(String step) {
         if (noticeDue) {
             noticeDue = false;

@@ -30,8 +30,10 @@ final class Announcements {
     /** A round that opens this close to its deadline may use a second window, which day-ahead rounds cannot fill. */
     private static final long IMMINENT_MILLIS = 600_000;
 
-    private static final Comparator<RoundActor> BY_DEADLINE =
-            Comparator.comparingLong(RoundActor::getDeadlineMillis).thenComparing(RoundActor::getId);
+    private static final Comparator<RoundActor> BY_PRIORITY = Comparator.comparing(
+                    (RoundActor round) -> !round.openedImminent)
+            .thenComparingLong(RoundActor::getDeadlineMillis)
+            .thenComparing(RoundActor::getId);
 
     /** The deferred announcements of one member. */
     private static final class Backlog {
@@ -49,7 +51,7 @@ final class Announcements {
     private final Streams streams;
 
     /** One entry for each round, however many members lack it. */
-    private final NavigableSet<RoundActor> deferred = new TreeSet<>(BY_DEADLINE);
+    private final NavigableSet<RoundActor> deferred = new TreeSet<>(BY_PRIORITY);
 
     private final SortedMap<String, Backlog> backlogsByMember = new TreeMap<>();
     private long undecidedBytes;
@@ -94,6 +96,7 @@ final class Announcements {
         for (int memberIndex = 0; memberIndex < memberIds.size(); memberIndex++) {
             FlowWindows windows = findWindows(memberIds.get(memberIndex));
             if (mayDefer && windows != null && !windows.hasRoundCredit(windowCount, peerCount)) {
+                round.openedImminent = windowCount == 2;
                 round.getUnannounced().set(memberIndex);
                 addToBacklog(round, memberIndex);
                 continue;
@@ -136,14 +139,17 @@ final class Announcements {
         }
     }
 
-    /** Sends the deferred announcements that the windows admit, earliest deadline first. */
+    /** Sends the deferred announcements that the windows admit: those of imminent rounds first, and then by deadline. */
     void sendDeferred(int peerCount, Consumer<RoundActor> markChanged) {
         for (String memberId : List.copyOf(backlogsByMember.keySet())) {
             Backlog backlog = Objects.requireNonNull(backlogsByMember.get(memberId));
             FlowWindows windows = Objects.requireNonNull(findWindows(memberId));
-            while (backlog.roundCount > 0 && windows.hasRoundCredit(1, peerCount)) {
+            while (backlog.roundCount > 0 && windows.hasRoundCredit(2, peerCount)) {
                 RoundActor round = findFirstDeferred(memberId, backlog.lowerBound);
                 backlog.lowerBound = round;
+                if (!round.openedImminent && !windows.hasRoundCredit(1, peerCount)) {
+                    break;
+                }
                 removeFromBacklog(round, round.getAudience().findIndex(memberId));
                 markChanged.accept(round);
                 windows.addSentRound(RoundBudget.estimateBytes(round.getTerms()), /* isDeferrable= */ true);
@@ -167,7 +173,7 @@ final class Announcements {
         Backlog backlog = backlogsByMember.computeIfAbsent(
                 round.getAudience().getOrganizationId(memberIndex), _ -> new Backlog(round));
         backlog.roundCount++;
-        if (BY_DEADLINE.compare(round, backlog.lowerBound) < 0) {
+        if (BY_PRIORITY.compare(round, backlog.lowerBound) < 0) {
             backlog.lowerBound = round;
         }
     }

@@ -126,8 +126,15 @@ final class ContingencyRules {
         Selection committed = round.captureSelection(round.getPledges()).get();
         BitSet live =
                 PledgeSets.subtract(committed.getMembers(), round.getPledges().selectDeclined());
-        StandbyCall call = mayCall ? selectCall(committed, live) : null;
+        BitSet overdueOwners = findOverdueOwners();
+        StandbyCall call = mayCall ? selectCall(committed, live, overdueOwners) : null;
         long remainingKw = call == null ? committed.getTotalKw(committed.solve(live)) : call.getRemainingKw();
+        if (!overdueOwners.isEmpty() && (call == null || remainingKw < terms.getRequiredKw())) {
+            // An owner is overdue after a pause of a second, which must cause neither a notice nor a stand-down.
+            StandbyCall callOfAll = selectCall(committed, live, new BitSet(0));
+            remainingKw = callOfAll == null ? remainingKw : Math.max(remainingKw, callOfAll.getRemainingKw());
+            call = call == null ? callOfAll : call;
+        }
         if (mayStandDown && remainingKw < terms.getRequiredKw()) {
             return RoundEvent.newBuilder()
                     .setStoodDown(StandDown.newBuilder()
@@ -140,7 +147,7 @@ final class ContingencyRules {
                 && home.nowMillis() < getCallLimitMillis() - Freshness.TOLERANCE_MILLIS
                 && PledgeSets.subtract(
                                 round.getPledges().findOwners(PledgeSets.fromNumbers(call.getNumbersList())),
-                                findOverdueOwners())
+                                overdueOwners)
                         .stream()
                         .anyMatch(owner -> !isFresh(owner));
         return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
@@ -167,7 +174,7 @@ final class ContingencyRules {
     }
 
     /** A silent effect does not count toward the target. It counts toward {@code max_kw}, because its plant may act. */
-    private @Nullable StandbyCall selectCall(Selection committed, BitSet live) {
+    private @Nullable StandbyCall selectCall(Selection committed, BitSet live, BitSet omittedOwners) {
         BitSet expected = PledgeSets.subtract(
                 live, PledgeSets.unite(state.getSilent(), round.getSettlement().getDeferred()));
         if (committed.getTotalKw(committed.solve(expected)) >= terms.getTargetKw()) {
@@ -180,7 +187,12 @@ final class ContingencyRules {
                 .mapToObj(ownerIndex -> round.getPledges().selectByOwner(owner -> owner == ownerIndex))
                 .toList();
         SortedMap<Integer, Long> calledKw = standby.selectCall(
-                committed, live, expected, sortCallable(standby, silentOwners), silentOwnerPledges, terms);
+                committed,
+                live,
+                expected,
+                sortCallable(standby, silentOwners, omittedOwners),
+                silentOwnerPledges,
+                terms);
         if (calledKw.isEmpty()) {
             return null;
         }
@@ -204,15 +216,13 @@ final class ContingencyRules {
 
     /**
      * Returns the merit order, except that the pledges of {@code silentOwners} come last. It omits an owner that has not
-     * answered a timeout, because calling it would only prevent the notice or the stand-down. It omits overdue owners
-     * while any other has standby.
+     * answered a timeout, because calling it would only prevent the notice or the stand-down.
      */
-    private int[] sortCallable(StandbyOrder standby, BitSet silentOwners) {
+    private int[] sortCallable(StandbyOrder standby, BitSet silentOwners, BitSet omittedOwners) {
         AcceptedPledges pledges = round.getPledges();
         BitSet unreachableOwners = pledges.findOwners(PledgeSets.intersect(state.getTimedOut(), state.getSilent()));
-        BitSet callable = PledgeSets.subtract(state.getCallable(), pledges.selectByOwner(unreachableOwners::get));
-        BitSet responsive = PledgeSets.subtract(callable, pledges.selectByOwner(findOverdueOwners()::get));
-        callable = responsive.isEmpty() ? callable : responsive;
+        BitSet callable = PledgeSets.subtract(
+                state.getCallable(), pledges.selectByOwner(PledgeSets.unite(unreachableOwners, omittedOwners)::get));
         BitSet last = PledgeSets.intersect(callable, pledges.selectByOwner(silentOwners::get));
         return IntStream.concat(
                         Arrays.stream(standby.sortByMerit(PledgeSets.subtract(callable, last))),

@@ -65,6 +65,21 @@ class AnnouncementsTest extends FlowScenario {
     }
 
     @Test
+    void sendsADeferredImminentRoundOnceTheSecondWindowHasCredit() {
+        setBudget("east");
+        openRounds(3_000, DAY_AHEAD);
+        federation.runFor(3_000);
+        openRounds(200, DAY_AHEAD.toBuilder().setDeadlineMillis(DEADLINE).build());
+        openRound("home:emergency", createRoundTerms(1).setDeadlineMillis(DEADLINE + 60_000));
+        federation.storeCheckpoints();
+        assertThat(listAnnounced("east")).doesNotContain("home:emergency");
+
+        federation.runUntil(DEADLINE + 3_000);
+
+        assertThat(listAnnounced("east")).contains("home:emergency");
+    }
+
+    @Test
     void boundsTheRoundsThatAreAnnouncedBeforeASmallHeapIsKnown() {
         // With 4 peers, that is each one's part of 32 MiB.
         long windowBytes = 8 << 20;

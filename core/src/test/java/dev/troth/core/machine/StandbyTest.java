@@ -232,6 +232,36 @@ class StandbyTest extends ContingencyScenario {
     }
 
     @Test
+    void doesNotStandDownWhileAnOverdueOwnerHasTheMissingStandby() {
+        decideRound(
+                createCappedTerms().setStandbyKw(450).setMaxKw(850).setRequiredKw(800),
+                createFirm("north:peaker", 200));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 62_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 63_000);
+
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(450);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter");
+    }
+
+    @Test
+    void callsAnOverdueOwnerIfNoOtherStandbyFitsTheMaximum() {
+        decideRound(createCappedTerms().setStandbyKw(450).setMaxKw(800), createFirm("north:peaker", 200));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 62_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "west:battery");
+        federation.runUntil(DEADLINE + 63_000);
+
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(200);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("west:battery");
+    }
+
+    @Test
     void callsAnOverdueOwnerUnderTheMaximumIfNoOtherStandbyRemains() {
         decideRound(createCappedTerms().setStandbyKw(200).setMaxKw(850), createFirm("north:peaker", 200));
         acknowledgeCommitted();
