@@ -46,7 +46,10 @@ The capacity was still rising with compilation, so the second row shows only tha
 The peak unary rate on many cores was not measured.
 
 Counting stalled pledges once a second was too slow. With a stopped home, a pledge to another home waited 1,994 ms behind a burst of 2,000 on its connection, and 4,346 ms behind 6,000.
-The replica cannot see the client's queue, but it can see that a busy connection has had no answer for 250 ms, which an overloaded one rarely does. The limit then grows fourfold every 125 ms.
+The replica cannot see the client's queue, but it can see that a busy connection has had no answer for 250 ms. The limit then grows fourfold every 125 ms, and those waits fell to 353 ms, and to 292 and 404 ms.
+
+I guessed that an overloaded connection rarely has such a gap. But at three times the capacity, two runs then acknowledged only 27 and 31% of it. The host was too busy for a comparison: the earlier code collapsed in its one run too.
+So the fast growth is now only for a replica's sole busy connection, before its first 1,024 answers. Other stalled pledges count after 1.5 s, the mean of the earlier 1 to 2 s.
 
 ## Not built
 

@@ -6,6 +6,7 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SocketLimiterTest {
@@ -45,6 +46,20 @@ class SocketLimiterTest {
 
         assertThat(listOpenStates()).filteredOn(isOpen -> isOpen).hasSize(2);
         assertThat(server.config().isAutoRead()).isTrue();
+    }
+
+    /** Their handshakes then queue in front of other calls, which is the probable cause of the delay in journal/overload.md. */
+    @Test
+    @Tag("known-issue")
+    void passesABurstOfClientsToTheEventLoopsAtOnce() {
+        var clientServer = new EmbeddedChannel(SocketLimiter.createForClients());
+
+        for (int count = 0; count < 900; count++) {
+            clientServer.pipeline().fireChannelRead(new EmbeddedChannel(DefaultChannelId.newInstance()));
+        }
+
+        assertThat(clientServer.inboundMessages()).hasSize(900);
+        assertThat(clientServer.config().isAutoRead()).isTrue();
     }
 
     private EmbeddedChannel acceptSocket() {

@@ -32,7 +32,7 @@ final class StreamLimit extends Http2ConnectionAdapter {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(125);
 
     /** A pledge that stays open for this many checks is stalled, and a connection stays busy for as many. */
-    private static final int STALL_CHECK_COUNT = 8;
+    private static final int STALL_CHECK_COUNT = 12;
 
     /** If no pledge has ended for this many checks, all are stalled, and the client may have queued more in front of other calls. */
     private static final int SILENT_CHECK_COUNT = 2;
@@ -52,6 +52,7 @@ final class StreamLimit extends Http2ConnectionAdapter {
 
     private int lastStalledStreamId;
     private int stalledCount;
+    private long answersSinceBusy;
     private int checksSinceAnswer;
     private int checksSinceBusy;
     private boolean isSilent;
@@ -85,6 +86,7 @@ final class StreamLimit extends Http2ConnectionAdapter {
         otherStreamIds.remove(stream.id());
         if (pledgeStreamIds.remove(stream.id())) {
             checksSinceAnswer = 0;
+            answersSinceBusy++;
         }
     }
 
@@ -102,6 +104,7 @@ final class StreamLimit extends Http2ConnectionAdapter {
                 checksSinceBusy = 0;
                 if (busyConnections.add(this)) {
                     checksSinceAnswer = 0;
+                    answersSinceBusy = 0;
                     checkBusy();
                 }
             }
@@ -129,7 +132,9 @@ final class StreamLimit extends Http2ConnectionAdapter {
             lastStalledStreamId = Math.max(lastStalledStreamId, checkedStreamIds.removeFirst());
         }
         boolean wasSilent = isSilent;
-        isSilent = checksSinceAnswer++ >= SILENT_CHECK_COUNT;
+        // An overloaded replica has gaps between its answers too, and more streams would make it collapse.
+        boolean isLoneBurst = busyConnections.size() == 1 && answersSinceBusy < PLEDGE_STREAM_COUNT;
+        isSilent = checksSinceAnswer++ >= SILENT_CHECK_COUNT && isLoneBurst;
         if (isSilent || wasSilent) {
             lastStalledStreamId = checkedStreamIds.getLast();
         }

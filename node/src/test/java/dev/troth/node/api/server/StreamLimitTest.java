@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StreamLimitTest {
@@ -39,7 +41,7 @@ class StreamLimitTest {
                 stream.close();
                 return true;
             });
-            runChecks(channel, 8, () -> {});
+            runChecks(channel, 12, () -> {});
         }
 
         assertThat(takeSentLimits(second)).containsExactly(1_024L);
@@ -50,7 +52,7 @@ class StreamLimitTest {
     void stalledPledgesDoNotCountTowardTheLimit() {
         EmbeddedChannel channel = openPledges(1_024);
 
-        runChecks(channel, 7, () -> answerNewPledge(channel));
+        runChecks(channel, 11, () -> answerNewPledge(channel));
         assertThat(takeSentLimits(channel)).isEmpty();
         runChecks(channel, 2, () -> answerNewPledge(channel));
 
@@ -70,6 +72,27 @@ class StreamLimitTest {
         addPledges(channel, 1_024);
         runChecks(channel, 1, () -> answerNewPledge(channel));
         assertThat(takeSentLimits(channel)).containsExactly(6_144L + 1_024);
+    }
+
+    @Test
+    void gapInSustainedLoadAddsNoStream() {
+        EmbeddedChannel channel = openPledges(1_000);
+        IntStream.range(0, 1_024).forEach(_ -> answerNewPledge(channel));
+
+        runChecks(channel, 8, () -> {});
+
+        assertThat(takeSentLimits(channel)).isEmpty();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void burstsOfTwoConnectionsForASilentHomeDelayLaterCallsForOverASecond() {
+        openPledges(512);
+        EmbeddedChannel channel = openPledges(512);
+
+        runChecks(channel, 11, () -> {});
+
+        assertThat(takeSentLimits(channel)).containsExactly(512L);
     }
 
     private static void runChecks(EmbeddedChannel channel, int checkCount, Runnable beforeCheck) {
