@@ -10,8 +10,10 @@ group's own round trips are normal, so no leader hands over. A congested route g
 | Start a standby after two stretched intervals between heartbeats | 2,551 / 2,602 | 465 |
 | Start a standby when frames arrive while the heartbeats fall behind, by the monotonic clock | 451 / 395 | 0 |
 | The same, by the receiver's ticks (chosen) | 580 / 529 | 0 |
+| As adopted: a route that is already congested also gets one such standby | 565 / 526 | 0 |
 
-The second to fourth rows include the [health measure](replica-health.md), which does not see this fault. The next direct route of a leader shares its link, whereas a standby goes through a follower to another replica of the sender, so it bypasses either end.
+The second to fourth rows include the [health measure](replica-health.md), which does not see this fault. The next direct route of a leader presumably shared its link, whereas a standby goes through a follower to another replica of the sender, so it bypasses either end.
+Seeds 2 and 3 of the last row gave 564 / 517 and 548 / 515 ms. Other changes lie between the first row and the last.
 At six times the link's rate, two heartbeats take over a second, which is why the third option gained nothing.
 
 Ticks cost about 130 ms. They were chosen because the monotonic clock takes a backlog of the receiving thread for a queue, and an overloaded leader would then double all its incoming streams.
