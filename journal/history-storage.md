@@ -20,6 +20,9 @@ The local manifest holds block 1 and each block that ends a key epoch, because e
 archive stage call, never reaches a store. Old reads have their own executors. The first design let them share the executor for
 receipts, where one old retry would have delayed, and then failed, a whole batch of recent ones.
 
+I assumed that one spare segment covers the blocks after the last checkpoint. With the simulation's segments of 32 blocks it did not, and a
+restart then needed a store. The stored checkpoint's height now bounds a pass.
+
 ## Results
 
 2 organizations of 3 replicas, SeaweedFS 4.18 and a directory, all on 4 cores of a heavily loaded machine. 984,280 pledges, one run.
@@ -35,8 +38,8 @@ receipts, where one old retry would have delayed, and then failed, a whole batch
 | Replay of 94,119 blocks, and a backup | 30 s and 34 s |
 | p99 deadline-to-effect at 556 pledges/s beside 3 old reads a second, in alternating runs of 12 s | Stores healthy: 101, 67 and 84 ms. Server paused and directory gone: 62, **1,279** and 29 ms. No pledge failed, and old reads got 503 or 429 |
 
-An earlier pair of runs had 191 ms with healthy stores and 1,293 ms without. In both slow runs the load generator itself was 330 to 460 ms late,
-and in the earlier one a leader resigned for syncs of 50 ms. That points to the machine, but it was not repeated on a quiet one.
+An earlier pair of runs had 191 ms with healthy stores and 1,293 ms without. In both slow runs the host stole 124 to 125 s of CPU time, against at most 31 s in the others,
+and the load generator itself was 330 to 460 ms late. That points to the machine, but it was not repeated on a quiet one.
 
 The miss: the state keeps each pledge's name and result, each round and the feeds, and the pledge path reads it. Names alone, with their
 index, take 28 bytes a pledge, so even moving all other rows would miss 20. Nothing was tried there. A history of 40 million pledges was not run.

@@ -535,7 +535,8 @@ public final class Replica implements ReplicaService {
                     config.federation(),
                     config.organizationId(),
                     config.replicaId(),
-                    () -> config.replicaId().equals(log.getStatus().leaderId()));
+                    () -> config.replicaId().equals(log.getStatus().leaderId()),
+                    checkpoints::getStoredHeight);
             new SegmentOffloader(environment, settings, owner, archive, history, repair).start();
         }
     }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,12 @@ public final class SegmentOffloader {
     private static final int MAX_SUCCESSOR_POLL_COUNT = 240;
 
     /** The replica, as far as an offloader needs it. */
-    public record Owner(Federation federation, String organizationId, String replicaId, BooleanSupplier isLeader) {}
+    public record Owner(
+            Federation federation,
+            String organizationId,
+            String replicaId,
+            BooleanSupplier isLeader,
+            LongSupplier checkpointHeight) {}
 
     private interface Step {
         void run() throws VerificationException;
@@ -117,9 +123,11 @@ public final class SegmentOffloader {
             start();
             return;
         }
-        // One more full segment stays, for the Raft log and the blocks after the last checkpoint.
-        long segmentCount = Math.min(state.getHeight(), archive.getSyncedHeight()) / archive.getBlocksPerSegment();
-        firstHeight = (segmentCount - 1) * archive.getBlocksPerSegment() + 1;
+        // One more full segment stays for the Raft log, and a restart executes the blocks after the checkpoint.
+        long maxHeight = Math.min(
+                Math.min(state.getHeight(), archive.getSyncedHeight()) - archive.getBlocksPerSegment(),
+                owner.checkpointHeight().getAsLong() - 1);
+        firstHeight = maxHeight - Math.floorMod(maxHeight, archive.getBlocksPerSegment()) + 1;
         passHasUnpublishedSegment = false;
         selectNextSegment();
     }

@@ -143,6 +143,23 @@ class OffloadTest extends OffloadScenario {
     }
 
     @Test
+    void keepsTheBlocksAfterTheStoredCheckpoint() {
+        configureStores();
+        waitUntilOffloaded();
+        appendCheckpoint();
+        long height = participant.getCertifiedHeight();
+        participant
+                .getReplicas()
+                .forEach(replica -> replica.getMachine().stallThreads("checkpoint"::equals, ofSeconds(40)));
+
+        appendBlocks(3 * BLOCKS_PER_SEGMENT);
+        simulation.runFor(ofSeconds(25));
+
+        assertThat(participant.getReplicas())
+                .noneMatch(replica -> replica.getHistory().isOffloaded(height + 1));
+    }
+
+    @Test
     void answersRecentRetriesWhileAnOldOneWaitsForAStore() {
         configureStores();
         waitUntilOffloaded();
