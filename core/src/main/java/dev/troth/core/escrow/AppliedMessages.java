@@ -16,7 +16,7 @@ import java.util.SequencedMap;
  * deciding other rounds. A checkpoint's block sends them all, so they need no stored state.
  */
 final class AppliedMessages {
-    private static final long DELAY_MILLIS = 500;
+    private static final long DELAY_MILLIS = 1_600;
 
     /** The postponed work that one block does, in pledges. */
     private static final long WORK_PER_BLOCK = 10_000;

@@ -12,7 +12,9 @@ import java.util.SequencedMap;
  * all, so they need no stored state.
  */
 public final class PostponedOutcomes {
-    private static final long DELAY_MILLIS = 400;
+    /** The busiest of 60 organizations needs over 1 s for the rounds in which it has pledges. */
+    private static final long DELAY_MILLIS = 1_500;
+
     private static final int MESSAGES_PER_BLOCK = 20_000;
 
     private record Broadcast(List<String> receivers, StreamMessage outcome, long dueMillis) {}

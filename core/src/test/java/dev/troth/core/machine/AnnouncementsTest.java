@@ -135,7 +135,7 @@ class AnnouncementsTest extends FlowScenario {
         federation.disableCheckpointsUntil(deadlineMillis + 5_000);
         federation.isolate("west", deadlineMillis + 5_000);
 
-        federation.runUntil(deadlineMillis + 440);
+        federation.runUntil(deadlineMillis + 1_540);
 
         assertThat(listAnnounced("east").size()).isGreaterThan(announcedCount);
     }

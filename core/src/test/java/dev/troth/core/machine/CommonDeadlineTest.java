@@ -119,7 +119,7 @@ class CommonDeadlineTest extends Scenario {
     @Test
     void finalizesNoRoundWhoseOwnerMissedTheLastProbe() {
         federation.runUntil(DEADLINE - 200);
-        federation.isolate("east", DEADLINE + 1_000);
+        federation.isolate("east", DEADLINE + 2_100);
         federation.getOrganization("home").blockCustomizer = block -> block.setCommonDeadlineWork(100_000);
 
         federation.runUntil(DEADLINE + 999);
@@ -173,13 +173,13 @@ class CommonDeadlineTest extends Scenario {
     @Test
     void informsABystanderAfterTheParticipants() {
         decideWithoutACheckpoint();
-        federation.isolate("east", DEADLINE + 1_000);
+        federation.isolate("east", DEADLINE + 2_100);
 
         federation.runUntil(DEADLINE + 30);
         assertThat(getRound("west", "home:r0").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(getRound("north", "home:r0").getStatus()).isNotEqualTo(ROUND_STATUS_FINALIZED);
 
-        federation.runUntil(DEADLINE + 430);
+        federation.runUntil(DEADLINE + 1_530);
         assertThat(getRound("north", "home:r0").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
@@ -233,7 +233,7 @@ class CommonDeadlineTest extends Scenario {
 
     private void decideWithoutACheckpoint() {
         federation.runUntil(DEADLINE - 1);
-        federation.disableCheckpointsUntil(DEADLINE + 1_000);
+        federation.disableCheckpointsUntil(DEADLINE + 2_100);
         federation.runUntil(DEADLINE);
     }
 

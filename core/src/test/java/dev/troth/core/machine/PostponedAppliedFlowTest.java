@@ -33,9 +33,9 @@ class PostponedAppliedFlowTest extends FlowScenario {
                 "east", AGENT, 50, () -> createSubmit("home:first", createName(), createFirm("east:plant", 1)));
         federation.runUntil(DEADLINE_MILLIS - 1);
         assertThat(countAdmittedToSecondRound()).isZero();
-        federation.disableCheckpointsUntil(DEADLINE_MILLIS + 1_000);
+        federation.disableCheckpointsUntil(DEADLINE_MILLIS + 2_100);
 
-        federation.runUntil(DEADLINE_MILLIS + 540);
+        federation.runUntil(DEADLINE_MILLIS + 1_640);
 
         assertThat(getRound("home:first").getSettled()).isTrue();
         assertThat(countAdmittedToSecondRound()).isOne();
