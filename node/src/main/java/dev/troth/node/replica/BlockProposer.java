@@ -116,6 +116,7 @@ final class BlockProposer {
         final long term;
         final long inheritedHeight;
         final BlockPacer pacer;
+        final BlockRateLimiter rateLimiter;
         final BlockTimeGate timeGate;
         final StallPacer stallPacer = new StallPacer();
         final CheckpointPacer checkpointPacer = new CheckpointPacer();
@@ -135,6 +136,7 @@ final class BlockProposer {
             this.term = term;
             this.inheritedHeight = inheritedHeight;
             this.pacer = pacer;
+            this.rateLimiter = new BlockRateLimiter(nowNanos);
             this.proposedHeight = inheritedHeight;
             this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
         }
@@ -377,7 +379,12 @@ final class BlockProposer {
             delayNanos = Math.max(delayNanos, current.proposedNanos + THROTTLED_INTERVAL.toNanos() - nowNanos);
         }
         InputPriority priority = inputs.findPriority(() -> hasInputs(current));
-        return priority == null ? delayNanos : Math.min(delayNanos, current.pacer.getDelayNanos(nowNanos, priority));
+        if (priority == null) {
+            return delayNanos;
+        }
+        long inputDelayNanos =
+                Math.max(current.pacer.getDelayNanos(nowNanos, priority), current.rateLimiter.getDelayNanos(nowNanos));
+        return Math.min(delayNanos, inputDelayNanos);
     }
 
     /** A backlog can change rows faster than they are stored, and the next checkpoint would then stall every round. */
@@ -469,6 +476,7 @@ final class BlockProposer {
             current.stallPacer.onProposed(nowNanos, current.proposedHeight, payloadBytes);
         } else {
             current.pacer.onProposed(nowNanos, payloadBytes, full);
+            current.rateLimiter.onProposed(nowNanos, withoutCommands.getSlicesList(), full);
         }
         return draft;
     }
