@@ -7,7 +7,8 @@ import java.util.Map;
 
 /**
  * A home's recent round trips to each organization, from block to block by its own clock. They give the lead: how long
- * before a deadline the home asks, so that the answer arrives with the deadline. A longer lead would only age the answer.
+ * before a deadline the home asks, so that the answer arrives before the deadline. What exceeds the round trip absorbs
+ * jitter. An answer is fresh for two round trips, so a longer lead leaves less time for a late block at the deadline.
  */
 final class RoundTrips {
     static final int MAX_LEAD_MILLIS = 1_000;
@@ -40,7 +41,7 @@ final class RoundTrips {
         for (int index = 0; index < samples.count; index++) {
             smallestMillis = Math.min(smallestMillis, samples.millis[index]);
         }
-        int leadMillis = roundUp(smallestMillis + smallestMillis / 8);
+        int leadMillis = roundUp(smallestMillis * 11 / 8);
         leadSumMillis += leadMillis - samples.leadMillis;
         samples.leadMillis = leadMillis;
     }
