@@ -7,7 +7,7 @@
 3. Which costs grow with the federation, and what does removing each gain?
 
 The smallest layout that holds the federation is that of release 0.3.0's measurement: 210 replicas on 28 machines of 8 cores, and a driver of 8.
-[performance.md](../docs/performance.md#sixty-organizations-on-separate-machines) has the layout and the commands. **The third question is open: no change was tried.**
+[performance.md](../docs/performance.md#sixty-organizations-on-separate-machines) has the layout and the commands. The first two sections are the baseline, and [the changes](#what-the-compilers-did) follow.
 
 ## Commit 871c95c7
 
@@ -70,22 +70,66 @@ In the first steady run the driver sent up to 356 ms late. The last participant'
 against 285, 241 and 247 at 871c95c7. These runs establish no difference between the commits, and the second run's tail is unexplained.
 Followers logged 15 times that they had no leader, although no fault was injected.
 
+## What the compilers did
+
+One replica of three organizations recorded every compilation and deoptimization with Flight Recorder, under `aligned --grid --rate 100 --round-size 12 --aligned-rounds 2500`.
+The counts are from 1.1 s before the deadline to 3 s after. Each row is one run on 4 cores that builds also used, so its times are left out.
+
+| Variant | Deoptimizations | Optimized again | Verdict |
+| --- | --- | --- | --- |
+| Before | 109 | 30 | |
+| **A warm-up that prepares decisions, leaves a timer backlog and pauses organizations** | 20 | 6 | Kept |
+| That, and a start-up cache trained with the warm-up and 10 s of small blocks (3bd685a6, branch `trained-profiles`) | 45 | 13 | No gain, and recording took 98 s |
+| The old warm-up, with a cache trained on this very benchmark, and `SkipTier2IfPossible` | 6 | 1 | Only a bound: it knows the workload |
+
+I had blamed cold Raft and TLS code. That is compiled too, but the burst's worst cost was **deoptimization of the fold's hottest methods**, such as `RoundHost.evaluateRound`.
+The warm-up had never used a prepared decision or deferred an effect, so the first real one discarded the compiled method.
+
+## A common deadline, change by change
+
+Three first deadlines on the same machines, **one unchecked run each**, as at 871c95c7. All have the new warm-up, [the home's larger blocks](common-deadline-at-the-home.md),
+and checkpoints that wait from 1.5 s before a common deadline until its rounds are decided. Those three were not timed apart. Times are p50 / p99 in ms.
+
+| Variant | Deadline-to-effect | Decision | Acknowledgement p99 | Timely, % | Compilers' share of 3 s |
+| --- | --- | --- | --- | --- | --- |
+| Bystanders' outcomes after 400 ms, and three replicas profiled | 3,070 / 4,847 | 29 / 2,099 | 2,558 | 99.53 | 31% |
+| **After 1,500 ms, and `Applied` after 1,600** | 1,183 / 2,231 | 16 / 1,538 | 1,248 | 99.69 | 30% |
+| That, the trained cache, and the optimizing compiler under `SCHED_IDLE` | 2,948 / 3,586 | 16 / 975 | 1,160 | 99.80 | 19% |
+
+- **The second row's gain is not established.** The busiest organization was the last participant of 69 to 97% of the rounds, and the driver watches one of its replicas.
+  That one's machine lost 19, 15 and 45% of its time to its host. I kept the delay because it moves about half a million messages out of the burst. Bystanders pay 1.1 s.
+- The profile of the first row has no checkpoint before 5 s, where there had been 1,000 ms of CPU.
+- **That replica's fold ran for 1.05 s in 5 s,** and its whole process got about 0.7 cores. `troth cluster` starts each replica in a session of its own, and Linux's autogroups
+  share a machine equally among sessions. So a thread's priority counts only inside its replica, which would explain why `SCHED_IDLE` did not help.
+
+## Steady load, change by change
+
+One unchecked run of 120 s at 5,560/s, without long-lived rounds. A temporary build switched among eight combinations of two factors every 5 s, and the first 1.5 s of each period are left out.
+Times are p50 / p90 / p99 in ms. One combination's p99 varied between 160 and 540 ms from period to period, so **only the medians of the decision and the CPU are firm**.
+
+| Factor | Level | Deadline-to-effect | Decision | Acknowledgement p50 | Replicas' cores |
+| --- | --- | --- | --- | --- | --- |
+| Lead of the last request | 9/8 of the shortest round trip | 118 / 238 / 467 | 13 / 52 / 186 | 109 | 86 |
+| | 1.5 times that | 103 / 186 / 323 | 0 / 22 / 117 | 108 | 81 |
+| Least interval before an input's block | None | 112 / 210 / 527 | 4 / 42 / 197 | 109 | 90 |
+| | 10 ms | 117 / 252 / 395 | 1 / 48 / 166 | 106 | 80 |
+| | **20 ms** | 105 / 191 / 319 | 1 / 43 / 126 | 111 | 68 |
+| | 20 ms for commands and offers, 60 for bystanders' messages | 107 / 182 / 315 | 3 / 36 / 105 | 108 | 87 |
+
+- I expected 20 ms to cost 20 ms. It cost nothing visible: blocks became faster by about as much as inputs waited. `BlockRateLimiter` applies it after a burst of 8 blocks, and only with
+  16 or more peers. That threshold is a guess: among four organizations on one machine, a whole closing takes about as long as the interval.
+- **The committed lead is 11/8, which was not timed by itself.** With 3/2, `TimerBacklogTest` failed: the answer of a round behind a backlog was stale by the time of its block. The timed 27/16 is longer still.
+
 ## Not tried
 
 | Candidate | Reason |
 | --- | --- |
-| A lower operating-system priority for the compiler threads | The largest share of the burst |
-| Postpone checkpoints while a common deadline has undecided rounds | They yield for only 500 ms on each side |
-| Keep a deadline common until its rounds are decided | `CommonDeadlines` forgets it after 2 s, and with it `backlog_millis` and the postponement of bystanders' outcomes |
-| Request refreshes once a peer, not once a round and owner | A sixth of the busiest fold |
-| Pace blocks by their number as well as their bytes | Small organizations have almost no load by bytes, so each probe or outcome starts a block |
+| [Postponed holds](device-fleets.md#postponed-holds-are-unfinished) | All of `EscrowRecorder.recordDecision` was 188 of the busiest fold's 1,048 ms, and that fold mostly waited for a core |
+| A warm-up with real sockets, Raft and RocksDB | What is still compiled in the burst on one machine is mostly Netty and collections |
+| A concurrent collector | A round waits for the slowest of about 25 organizations, so their collection pauses are probably part of the steady tail |
+
+## Beside release 0.3.0
+
+**Questions.** Where does the final commit stand beside 0.3.0 on the same machines? Do 50,000 rounds close? Do autogroups explain the starved fold?
 
 [closing-trace.md](closing-trace.md) has the figures of 0.1.0 and 0.2.0, on 560 cores.
-
-## Second series: questions
-
-One replica on one machine shows what is compiled, but not what that costs when 210 replicas close a deadline together.
-
-1. What does each change gain at a common deadline: postponed checkpoints, trained method profiles, an idle priority for the optimizing compiler, and later outcomes for bystanders?
-2. Do fewer blocks, or a longer lead for probes, shorten the steady tail?
-3. Where does the final commit stand beside release 0.3.0 on the same machines?
