@@ -85,7 +85,7 @@ organization at different times.
 
 | Item | Limit |
 | --- | --- |
-| Memory of an organization's resources | 512 MiB for each [`pledge_memory_gib`](../docs/deployment.md), at 1,024 bytes a resource, 512 an agent, 320 a step and 384 a budget: 349,000 resources with one agent, or 4,000 with 400 steps. A deleted one keeps 768, and 192 a subject. A ceiling's steps and budgets count too while an agent has other limits, and a resource that more subjects have pledged than it has agents is charged for those. Then `TOO_LARGE` (413) for whatever would take more |
+| Memory of an organization's resources | 512 MiB for each [`pledge_memory_gib`](../docs/deployment.md), at 1,024 bytes a resource, 512 an agent, 320 a step and 384 a budget, with 512 more for the first: 349,000 resources with one agent, or 4,000 with 400 steps. A deleted one keeps 768, and 192 a subject. A ceiling's steps and budgets count too while an agent has other limits, and a resource that more subjects have pledged than it has agents is charged for those. Then `TOO_LARGE` (413) for whatever would take more |
 | Work of one block | About 20 ms for puts of resources that have many windows, steps or budgets, and for pledges that compete with more than 4 shared windows. Further ones get `OVERLOADED`, and a retry reaches a later block |
 | Memory of the accepted pledges of one home's unsettled rounds | 1 GiB, at 128 bytes a pledge, twice its encoded size, 64 for each node of its condition and 192 more for a node that has a name. A round may use 128 MiB plus 512 bytes a pledge; then `ROUND_FULL` (409). An organization may use twice what is still free; then [`OVERLOADED`](../docs/limits.md#flow-control) (429) |
 | Pledges that await one home's answer | 64 MiB per organization, or 1 MiB while 128 MiB await all homes together, and at most [the home's window](../docs/limits.md#flow-control); then `OVERLOADED` (429) |

@@ -132,5 +132,5 @@ Until both copies end the replica is not ready, every member's `complete_copy_co
 It reports only the blocks before its gap as archived, so no log is truncated and no member removed on its account.
 
 Each block that reads the history costs the replica a few round trips during the copy. A source keeps the checkpoint's history across its own restarts, until the
-replica reports a complete copy or is removed. The replica exits with 75 if the sum is wrong, every source has lost the checkpoint, or all are silent for 30 s while another replica is connected.
+replica reports a complete copy or is removed. A wrong copy is made again from another source. The replica exits with 75 if no source is left, or all are silent for 30 s while another replica is connected.
 While no two replicas offer the same checkpoint, it executes blocks and asks again.
