@@ -58,4 +58,4 @@ A block's outcomes are still bounded only by their bytes, and by the homes' time
 
 An outcome has at most 10,000 reasons. After 10,000 taken pledges in one outcome, or in one block of their owner, `taken_by`
 names only one round. Each organization logs all of its effects and releases in one block, and answers
-`Applied`, which may wait for a later message unless an effect is deferred. Beyond 32 outcomes in a block, it is postponed by 500 ms, or until the round's next message or a checkpoint.
+`Applied`, which may wait for a later message unless an effect is deferred. Beyond 32 outcomes in a block, it is postponed by 1.6 s, or until the round's next message or a checkpoint.

@@ -80,5 +80,5 @@ A deadline is **common** if the home knows 256 undecided rounds, of any home, th
 
 - Its rounds ask every owner, the home included, 1 s early. Those that miss their target ask once they meet it.
 - The home probes each peer once more for all of them, 1.5 leads and at least 72 ms early.
-- A member without a pledge gets the outcome up to 400 ms later, but before the round's next message and before it settles.
+- A member without a pledge gets the outcome up to 1.5 s later, but before the round's next message and before it settles.
 - A round that waited behind others for its first evaluation logs that time as `backlog_millis`. If it is then ready, it counts as ready since the deadline's first block.

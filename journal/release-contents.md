@@ -1,6 +1,64 @@
-# What releases 0.1.0 to 0.3.0 changed
+# What each release changed
 
 The [changelog](../CHANGELOG.md) has the changes that require an action. These are the others.
+
+## 0.4.0
+
+### Rules version 4
+
+- `troth organization leave` and `retire` [end a membership](../docs/operations.md#leave-or-retire-a-lost-organization). Running clients learn the keys of a member that is admitted under rules version 4.
+- Rounds close with [grants and probes](../docs/protocol.md#closing). An owner grants kW, and the home selects among a resource's shared pledges by price.
+  No round precommits, so none finalizes on stale answers, and a small pledge no longer aborts a round that its sibling would carry.
+- A home solves the rounds of a [common deadline](../docs/protocol.md#closing) ahead of it. A round whose last firm pledge meets its target needs no further round trip.
+- One block decides up to 3,000 rounds of a common deadline. A home's chain of contended rounds resolves in parallel, in which a wrong prediction can favor the later round.
+- A round takes 1,000,000 pledges, and one of over 20,000 is solved while blocks continue.
+- The cap rule finds an exact fit among thousands of indivisible pledges, also with conditions.
+- [Overload](../docs/limits.md#overload) waits at the sender, and tokens take turns. Idle long polls no longer block reads, and many readers of the round feed get their updates in batches.
+- One subject cannot take the last of an organization's memory for pledges, which `pledge_memory_gib` now sets, with that for resources. A committed window takes a sixth of the memory, and resources can be deleted. A home with free memory admits four times as many pledges in flight.
+- [`troth history`](../docs/audit.md#search-the-history) searches a log and reports a month. `backup create --follow` and `audit export --participant` allow an audit without the home.
+- The release has configurations for [HAProxy and nginx](../docs/deployment.md#load-balancers).
+- The OpenADR adapter logs the answers of one request concurrently.
+- An empty, corrupt or restored replica [installs the live state](../docs/architecture.md#state-transfer), votes, and copies the history afterwards.
+  `complete_copy_count`, `troth_missing_copies` and an alert show a group with fewer copies than members.
+- Participants are warned of an unacknowledged effect or an unreachable home. Rounds show `assured_kw`. The effect feed has `warnings` with
+  `include_warnings=true`; the clients, the command, the console, `audit explain`, the metrics and two alerts show them too.
+- Agents report `delivered_kwh` (`troth report`), effects carry their price, and `troth outage` declines everything that a resource has in a window.
+- `EffectRunner` in both clients starts and stops a device, resumes from `GET /v1/effects?active=true`, and lets one process of a redundant pair act.
+- [Standby, stand-downs and hard limits](../docs/standby.md): `standby_kw` replaces a plant that declines or is silent, `troth end` and `required_kw` stop every plant, `acknowledge_within` turns silence
+  into a decline, and `max_kw`, `max_price_per_mwh` and `zones` bound what a round buys.
+- Any operator of the home can cancel or end a round. Views and bundles show who opened, cancelled or ended it, and each decline's reason.
+- A stopped or full member no longer makes a home refuse rounds, and announcements cannot exhaust a small heap.
+- One agent's large pledges no longer block the other agents of its organization.
+- An energy budget can be lowered by all declined energy.
+- A commit takes one sync, not two, in a log layout that 0.3.0 cannot read.
+- `audit explain` knows the state of every effect of a settled round.
+
+### Added
+
+- `troth token list` and `GET /v1/tokens`. A token can have `expires_at` (`--expires`).
+- The Java SDK runs on Java 21. A release has its Maven repository and the `.proto` files under `sdk`.
+- A leader that gets `SIGTERM` transfers leadership before it exits, within 1 s.
+- `troth simulate faults` and `troth bench soak` measure what the faults of one machine cost.
+- [Site recovery](../docs/site-recovery.md): encrypted key backups, and `troth replica recover-site`, which continues from one survivor unless a peer has seen more.
+  `declare-disk-intact --whole-group` covers every running replica that has kept its disk.
+- [History storage](../docs/history-storage.md) moves full archive segments to directories or S3 buckets. Metrics and alerts cover it, and disk space.
+
+### Fixes
+
+- Damage to a rewritten Raft log is reported even if a crash interrupted the rewrite.
+- Logging never blocks a replica, and a halting replica stops sending first. An identical warning appears once a minute.
+- A restored replica no longer runs out of heap. A block that is damaged on every replica is rebuilt from a Raft log.
+- A peer with retired keys suspends only its own stream. A member whose TLS certificate seems expired must prove its signing key.
+- Commands follow a configuration file's symbolic link, and keep its owner and mode. They work as another user than the replica,
+  honor `HOME`, and a replica starts with a read-only temporary directory.
+- Replicas, clients and commands use every address of a host name.
+- The OpenADR adapter reads its answers back from the log, so an `optOut` declines its effects after a lost or old state file too.
+  It keeps an event when another client declines an overlapping effect that it could not verify.
+- The console cannot decline another pledge than the chosen one. Its lists agree with its pages, and it shows the free power of a window.
+- An import rounds floating-point residue, and writes nothing if its rows together exceed the quota.
+- `troth bench --dir` reports no false violations beside other traffic. `updates` and `effects` print their cursor after an error too.
+- The example agents withdraw a pledge whose offer falls to 0.
+- A stream gets a second route within about 300 ms if one machine's links to its peers are too narrow for it. That took over 2 s.
 
 ## 0.3.0
 
