@@ -28,7 +28,7 @@ same block also holds the decline that makes it unnecessary.
 
 ## The mission oracle
 
-`MissionChecker` knows no vote, bound or notice rule. It takes what the agents read from their feeds, and asks two questions.
+`DependencyChecker` knows no vote, bound or notice rule. It takes what the agents read from their feeds, and asks two questions.
 
 1. Remove every pledge that was declined or never issued. Does each agent that was told to act still have its condition and
    its round's target, or else a notice?

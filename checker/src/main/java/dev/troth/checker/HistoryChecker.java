@@ -115,7 +115,7 @@ public final class HistoryChecker {
         history.visitInParallel(new ObservationChecker(model, receipts, feeds, violations)::check);
         model.getRounds().parallelStream()
                 .filter(round -> missionInVersion1 || round.version.includesVersion2())
-                .forEach(new MissionChecker(model, feeds, settledByMillis, violations)::checkRound);
+                .forEach(new DependencyChecker(model, feeds, settledByMillis, violations)::checkRound);
         return new CheckReport(
                 violations.getCounts(),
                 violations.getExamples(),

@@ -89,7 +89,7 @@ final class RoundModel {
     final @Nullable SettlementModel settlement;
     final @Nullable RoundHashChain hashes;
 
-    final List<MissionChecker.Release> releasesDuringSilence = new ArrayList<>(0);
+    final List<DependencyChecker.Release> releasesDuringSilence = new ArrayList<>(0);
 
     private final Violations violations;
 
@@ -532,10 +532,11 @@ final class RoundModel {
                 .filter(HomePledge::isCommitted)
                 .map(pledge -> pledge.organizationId)
                 .filter(ownerId -> !ownerId.equals(homeId)
-                        && timeMillis - home.lastHeardMillis.getOrDefault(ownerId, 0L) >= MissionChecker.SILENCE_MILLIS)
+                        && timeMillis - home.lastHeardMillis.getOrDefault(ownerId, 0L)
+                                >= DependencyChecker.SILENCE_MILLIS)
                 .collect(Collectors.toSet());
         if (!silentIds.isEmpty()) {
-            releasesDuringSilence.add(new MissionChecker.Release(released, silentIds, restsOnTarget));
+            releasesDuringSilence.add(new DependencyChecker.Release(released, silentIds, restsOnTarget));
         }
     }
 }

@@ -48,7 +48,7 @@ public final class PeerProbes implements Freshness {
             return Math.abs(row.getLastRoundTripMillis() - row.getPreviousRoundTripMillis()) > TOLERANCE_MILLIS;
         }
 
-        /** Each answer restarts the wait, so a peer whose round trip has just risen is not late for good. */
+        /** Each answer restarts the wait, so a peer whose round trip has just risen is not late permanently. */
         boolean isLate(long nowMillis) {
             return !unansweredMillis.isEmpty()
                     && nowMillis - Math.max(unansweredMillis.getFirst(), row.getAnswerArrivalMillis())

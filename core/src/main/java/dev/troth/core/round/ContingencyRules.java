@@ -153,7 +153,7 @@ final class ContingencyRules {
         return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
     }
 
-    /** A called pledge counts toward {@code max_kw} for good, so a call of a stopped owner could exclude all others. */
+    /** A called pledge counts toward {@code max_kw} permanently, so a call of a stopped owner could exclude all others. */
     private boolean readsFreshness() {
         return terms.getMaxKw() != 0
                 && terms.getConfirmFirmPledges()

@@ -15,7 +15,7 @@ import java.util.Arrays;
  */
 public final class WireWriter {
     private static final int INITIAL_CAPACITY = 256;
-    /** {@link #clear} releases a larger buffer, so that one huge block does not occupy memory for good. */
+    /** {@link #clear} releases a larger buffer, so that one huge block does not occupy memory permanently. */
     private static final int MAX_RETAINED_CAPACITY = 4 << 20;
 
     private static final int MAX_VARINT_SIZE = 10;

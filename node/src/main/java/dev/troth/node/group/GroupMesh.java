@@ -55,7 +55,7 @@ public final class GroupMesh implements GroupLinks {
     private final Map<String, OutboundLink> outboundLinks = new ConcurrentSkipListMap<>();
     private final Map<String, InboundProgress> inboundConnections = new ConcurrentHashMap<>();
 
-    private final AtomicReference<Roster> roster;
+    private final AtomicReference<MemberDirectory> memberDirectory;
     private volatile Consumer<String> disconnectListener = _ -> {};
     private volatile Consumer<String> progressListener = _ -> {};
     private volatile ObjLongConsumer<String> staleRevocationListener = (_, _) -> {};
@@ -68,7 +68,7 @@ public final class GroupMesh implements GroupLinks {
         this.organizationId = organizationId;
         this.replicaId = replicaId;
         this.incarnation = environment.getRandom().nextLong();
-        this.roster = new AtomicReference<>(Roster.of(members));
+        this.memberDirectory = new AtomicReference<>(MemberDirectory.of(members));
     }
 
     public void start() {
@@ -82,26 +82,26 @@ public final class GroupMesh implements GroupLinks {
 
     /** Reports a certified key set. One of an earlier epoch only supplies the addresses of former members. */
     public void setKeySet(KeySet reported) {
-        updateRoster(current -> current.addKeySet(reported));
+        updateMemberDirectory(current -> current.addKeySet(reported));
     }
 
-    /** Adds what a stored roster knows. It is in force when this returns. */
-    public void mergeRoster(LinkHeartbeat stored) {
-        updateRoster(current -> current.merge(stored));
+    /** Adds what a stored member list knows. It is in force when this returns. */
+    public void mergeMemberDirectory(LinkHeartbeat stored) {
+        updateMemberDirectory(current -> current.merge(stored));
     }
 
     /** Revokes former members that are no longer Raft voters in key epoch {@code epoch}. Heartbeats inform the others. */
     public void revoke(Collection<String> replicaIds, long epoch) {
-        updateRoster(current -> current.revoke(replicaIds, epoch));
+        updateMemberDirectory(current -> current.revoke(replicaIds, epoch));
     }
 
-    public Roster getRoster() {
-        return Objects.requireNonNull(roster.get());
+    public MemberDirectory getMemberDirectory() {
+        return Objects.requireNonNull(memberDirectory.get());
     }
 
     /** Returns the latest key set known, which may be ahead of the blocks that this replica has executed. */
     public KeySet getKeySet() {
-        return getRoster().keySet();
+        return getMemberDirectory().keySet();
     }
 
     /** Returns the IDs of the members of {@code keySet}, in its order. */
@@ -128,7 +128,8 @@ public final class GroupMesh implements GroupLinks {
     /** Returns the other replicas to which a link is open, in ascending order. */
     public List<String> getConnectedReplicaIds() {
         return outboundLinks.entrySet().stream()
-                .filter(link -> link.getValue().isOpen() && !getRoster().isRevoked(link.getKey()))
+                .filter(link ->
+                        link.getValue().isOpen() && !getMemberDirectory().isRevoked(link.getKey()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -212,16 +213,16 @@ public final class GroupMesh implements GroupLinks {
     }
 
     private @Nullable OutboundLink findTrustedLink(String targetId) {
-        return getRoster().isRevoked(targetId) ? null : outboundLinks.get(targetId);
+        return getMemberDirectory().isRevoked(targetId) ? null : outboundLinks.get(targetId);
     }
 
-    private void updateRoster(UnaryOperator<Roster> update) {
-        roster.updateAndGet(update);
+    private void updateMemberDirectory(UnaryOperator<MemberDirectory> update) {
+        memberDirectory.updateAndGet(update);
         executor.execute(this::updateLinks);
     }
 
     private void updateLinks() {
-        getRoster().addresses().forEach((targetId, address) -> {
+        getMemberDirectory().addresses().forEach((targetId, address) -> {
             if (targetId.equals(replicaId)) {
                 return;
             }
@@ -248,7 +249,9 @@ public final class GroupMesh implements GroupLinks {
     private void reportProgress() {
         inboundConnections.forEach((senderId, progress) -> {
             Connection connection = progress.getConnection();
-            if (progress.pollBacklog() && !getRoster().isRevoked(senderId) && connection.getQueuedBytes() == 0) {
+            if (progress.pollBacklog()
+                    && !getMemberDirectory().isRevoked(senderId)
+                    && connection.getQueuedBytes() == 0) {
                 LinkHeartbeat notice = LinkHeartbeat.newBuilder()
                         .setIncarnation(incarnation)
                         .setReceiving(true)
@@ -262,22 +265,26 @@ public final class GroupMesh implements GroupLinks {
     private ByteString createHeartbeat() {
         return createFrame(
                 HEARTBEAT_CODE,
-                getRoster().encode().setIncarnation(incarnation).build().toByteString());
+                getMemberDirectory()
+                        .encode()
+                        .setIncarnation(incarnation)
+                        .build()
+                        .toByteString());
     }
 
     private void receiveHeartbeat(String senderId, @Nullable LinkHeartbeat heartbeat) {
-        Roster previous = getRoster();
+        MemberDirectory previous = getMemberDirectory();
         if (heartbeat == null || previous.isRevoked(senderId)) {
             return;
         }
         if (heartbeat.getReceiving()) {
             progressListener.accept(senderId);
         }
-        if (!previous.equals(roster.updateAndGet(current -> current.merge(heartbeat)))) {
+        if (!previous.equals(memberDirectory.updateAndGet(current -> current.merge(heartbeat)))) {
             updateLinks();
         }
         for (MemberEpochs member : heartbeat.getMemberEpochsList()) {
-            if (member.getId().equals(replicaId) && Roster.isRevoked(member) && isMember(replicaId)) {
+            if (member.getId().equals(replicaId) && MemberDirectory.isRevoked(member) && isMember(replicaId)) {
                 staleRevocationListener.accept(senderId, heartbeat.getKeySet().getEpoch());
             }
         }
@@ -322,7 +329,7 @@ public final class GroupMesh implements GroupLinks {
                 }
             } else if (receiver != null) {
                 if (code == GroupChannel.KEY_HISTORY.getCode()
-                        || !getRoster().isRevoked(connection.getRemoteReplicaId())) {
+                        || !getMemberDirectory().isRevoked(connection.getRemoteReplicaId())) {
                     receiver.receive(connection.getRemoteReplicaId(), frame.substring(1));
                 }
             } else if (code == HEARTBEAT_CODE && connection.getQueuedBytes() < MAX_QUEUED_BULK_BYTES) {

@@ -463,7 +463,7 @@ public final class Replica implements ReplicaService {
 
     @Override
     public List<String> getFormerMemberIds() {
-        return links.getRoster().getFormerIds();
+        return links.getMemberDirectory().getFormerIds();
     }
 
     @Override

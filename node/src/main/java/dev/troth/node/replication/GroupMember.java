@@ -126,7 +126,7 @@ final class GroupMember {
             }
             recovery.addAnswer(senderId, probe.getState());
             if (recovery.isFirstStart()) {
-                local.membership().saveRoster();
+                local.membership().saveMemberDirectory();
                 local.store().clearLoss();
             }
             if (isCoveredBy(probe.getState().getDeclaredDisks()) && recovery.hasLogWithCertifiedBlocks()) {
@@ -257,7 +257,7 @@ final class GroupMember {
         local.store().retireSegments();
         if (participant != null) {
             participant.tick();
-            local.membership().saveRoster();
+            local.membership().saveMemberDirectory();
         }
     }
 

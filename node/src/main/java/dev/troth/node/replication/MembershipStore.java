@@ -2,7 +2,7 @@ package dev.troth.node.replication;
 
 import dev.troth.ledger.disk.Disk;
 import dev.troth.node.group.GroupMesh;
-import dev.troth.node.group.Roster;
+import dev.troth.node.group.MemberDirectory;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.store.RecordFile;
 import dev.troth.proto.MembershipRecord;
@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the most recent voters and the roster that a replica has known, in two copies. The copy in the data directory is
+ * Keeps the most recent voters and the member list that a replica has known, in two copies. The copy in the data directory is
  * first written at the first start or when a recovery handshake ends, so its absence shows that the disk was lost. The other is beside the
  * replica's keys, and outlives an erased or rolled-back data directory.
  */
@@ -25,9 +25,9 @@ final class MembershipStore {
     private final RecordFile<MembershipRecord> dataCopy;
     private final RecordFile<MembershipRecord> hostCopy;
     private VoterSet voters;
-    private @Nullable Roster savedRoster;
+    private @Nullable MemberDirectory savedMemberDirectory;
 
-    /** Reads both copies, and merges their rosters into {@code mesh}. */
+    /** Reads both copies, and merges their member lists into {@code mesh}. */
     MembershipStore(Environment environment, GroupMesh mesh, List<String> initialVoterIds) {
         this.mesh = mesh;
         dataCopy = openCopy(environment.openDisk(DIRECTORY_NAME));
@@ -37,7 +37,7 @@ final class MembershipStore {
             MembershipRecord stored = copy.getRecord();
             if (stored != null) {
                 voters = voters.selectLatest(VoterSet.decode(stored.getVoters()));
-                mesh.mergeRoster(stored.getRoster());
+                mesh.mergeMemberDirectory(stored.getMemberDirectory());
             }
         }
     }
@@ -56,32 +56,32 @@ final class MembershipStore {
         return voters;
     }
 
-    /** Durably stores the mesh's roster, and {@code knownVoters} unless later ones are stored. */
+    /** Durably stores the mesh's member list, and {@code knownVoters} unless later ones are stored. */
     void save(VoterSet knownVoters) {
         voters = voters.selectLatest(knownVoters);
-        Roster roster = mesh.getRoster();
+        MemberDirectory memberDirectory = mesh.getMemberDirectory();
         MembershipRecord record = MembershipRecord.newBuilder()
                 .setVoters(voters.encode())
-                .setRoster(roster.encode())
+                .setMemberDirectory(memberDirectory.encode())
                 .build();
         hostCopy.write(record);
         dataCopy.write(record);
-        savedRoster = roster;
+        savedMemberDirectory = memberDirectory;
     }
 
-    /** Durably stores a change of the log's voters or of the roster, and the fact that the log has an entry. */
+    /** Durably stores a change of the log's voters or of the member list, and the fact that the log has an entry. */
     void observeLog(VoterSet logVoters) {
         if (voters.position().isBefore(logVoters.position())
                 && (voters.position().equals(LogPosition.EMPTY) || !voters.ids().equals(logVoters.ids()))) {
             save(logVoters);
         } else {
-            saveRoster();
+            saveMemberDirectory();
         }
     }
 
-    /** Durably stores a change of the mesh's roster. */
-    void saveRoster() {
-        if (!mesh.getRoster().equals(savedRoster)) {
+    /** Durably stores a change of the mesh's member list. */
+    void saveMemberDirectory() {
+        if (!mesh.getMemberDirectory().equals(savedMemberDirectory)) {
             save(voters);
         }
     }

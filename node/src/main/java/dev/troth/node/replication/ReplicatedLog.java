@@ -102,7 +102,7 @@ public interface ReplicatedLog {
     /** Hands leadership to another member, if this replica leads and a fit one responds. */
     void transferLeadership();
 
-    /** Changes for good to the disk layout that takes one sync for a commit. Release 0.3.0 cannot read it. Call it after {@link #start}. */
+    /** Changes permanently to the disk layout that takes one sync for a commit. Release 0.3.0 cannot read it. Call it after {@link #start}. */
     void enableMirroring();
 
     LogStatus getStatus();

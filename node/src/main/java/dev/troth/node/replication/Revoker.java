@@ -1,7 +1,7 @@
 package dev.troth.node.replication;
 
 import dev.troth.node.group.GroupMesh;
-import dev.troth.node.group.Roster;
+import dev.troth.node.group.MemberDirectory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -33,9 +33,9 @@ final class Revoker {
      * @param voterIds the committed voters, and those of an uncommitted change
      */
     void revokeFormerMembers(long loggedEpoch, Collection<String> voterIds) {
-        Roster roster = mesh.getRoster();
-        if (pending == null && roster.keySet().getEpoch() == loggedEpoch) {
-            List<String> replicaIds = new ArrayList<>(roster.getUnrevokedFormerIds());
+        MemberDirectory memberDirectory = mesh.getMemberDirectory();
+        if (pending == null && memberDirectory.keySet().getEpoch() == loggedEpoch) {
+            List<String> replicaIds = new ArrayList<>(memberDirectory.getUnrevokedFormerIds());
             replicaIds.removeAll(voterIds);
             pending = replicaIds.isEmpty() ? null : new Revocation(replicaIds, loggedEpoch, blocks.getHeight());
         }

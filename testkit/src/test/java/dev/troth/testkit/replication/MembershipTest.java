@@ -55,12 +55,16 @@ class MembershipTest {
         group.runFor(ofSeconds(3));
 
         assertThat(leader.getStatus().voterIds()).doesNotContain(replaced.getId());
-        assertThat(leader.getMesh().getRoster().getUnrevokedFormerIds()).containsExactly(replaced.getId());
+        assertThat(leader.getMesh().getMemberDirectory().getUnrevokedFormerIds())
+                .containsExactly(replaced.getId());
 
         added.setArchiving(true);
         group.waitUntil(
                 "it is revoked",
-                () -> leader.getMesh().getRoster().getUnrevokedFormerIds().isEmpty());
+                () -> leader.getMesh()
+                        .getMemberDirectory()
+                        .getUnrevokedFormerIds()
+                        .isEmpty());
     }
 
     @Test

@@ -77,7 +77,8 @@ class RevokedReplicaTest {
         erased.eraseDisk();
         erased.start();
 
-        assertThat(erased.getMesh().getRoster().isRevoked(removed.getId())).isTrue();
+        assertThat(erased.getMesh().getMemberDirectory().isRevoked(removed.getId()))
+                .isTrue();
     }
 
     @Test
@@ -128,7 +129,7 @@ class RevokedReplicaTest {
 
     private long countRevokingMembers() {
         return group.getMembers().stream()
-                .filter(member -> member.getMesh().getRoster().isRevoked(removed.getId()))
+                .filter(member -> member.getMesh().getMemberDirectory().isRevoked(removed.getId()))
                 .count();
     }
 

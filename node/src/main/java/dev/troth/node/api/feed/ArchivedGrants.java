@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class ArchivedGrants {
     private static final int MAX_STEP_BYTES = 256 << 10;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
-    /** A block that no replica can repair must not suspend all later grants for good. */
+    /** A block that no replica can repair must not suspend all later grants permanently. */
     private static final int MAX_RETRY_COUNT = 120;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchivedGrants.class);

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Disks that are slow, full, corrupt, empty or old. */
 record DiskFaults(
-        RunContext context, Choices choices, VictimSelector victims, DataLossBudget budget, NetworkFaults network) {
+        RunContext context,
+        Choices choices,
+        FaultTargetSelector victims,
+        DataLossBudget budget,
+        NetworkFaults network) {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("slow_disk", this::slowDisk),

@@ -104,7 +104,7 @@ final class FaultyOrganization {
                 ? Outbox.create(ID, List.of())
                 : chain.get(cursor - 1).outbox();
         ByteString announcement =
-                NonsenseMessages.createAnnouncement(context.getSimulation().getWallMillis());
+                InvalidMessages.createAnnouncement(context.getSimulation().getWallMillis());
         int kind = choices.drawInt(0, 9);
         context.incrementCounter("slice.from_faulty_organization");
         if (kind == 0) {
@@ -120,7 +120,7 @@ final class FaultyOrganization {
             return createLink(fork, receiver, announcement, keys).slice();
         }
         if (cursor == chain.size()) {
-            chain.add(createLink(outbox, receiver, NonsenseMessages.drawMessage(choices, roundIds.get()), keys));
+            chain.add(createLink(outbox, receiver, InvalidMessages.drawMessage(choices, roundIds.get()), keys));
         }
         return chain.get(cursor).slice();
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Partitions of every shape, delays and connection resets. */
 record NetworkFaults(
-        SimulatedNetwork network, SimulatedFederation federation, Choices choices, VictimSelector victims) {
+        SimulatedNetwork network, SimulatedFederation federation, Choices choices, FaultTargetSelector victims) {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("isolate_replica", organization -> isolateReplica(victims.drawReplica(organization))),

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Crashes, power losses, pauses, stalled threads and clock steps. */
-record ProcessFaults(Choices choices, VictimSelector victims) {
+record ProcessFaults(Choices choices, FaultTargetSelector victims) {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("crash", organization -> stopReplicas(organization, SimulatedMachine::crash)),

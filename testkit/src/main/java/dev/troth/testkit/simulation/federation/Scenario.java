@@ -43,7 +43,7 @@ public final class Scenario {
     private final DataLossBudget budget;
     private final Reconfigurations reconfigurations;
     private final FaultyOrganization faultyOrganization;
-    private final VictimSelector victims;
+    private final FaultTargetSelector victims;
     private final NetworkFaults networkFaults;
     private final @Nullable RulesUpgrades upgrades;
 
@@ -63,7 +63,7 @@ public final class Scenario {
         this.budget = new DataLossBudget(context);
         this.reconfigurations = new Reconfigurations(context, federation, workload, budget);
         this.faultyOrganization = new FaultyOrganization(context, workload::getRoundIds);
-        this.victims = new VictimSelector(context, context.createChoices(), federation);
+        this.victims = new FaultTargetSelector(context, context.createChoices(), federation);
         this.networkFaults =
                 new NetworkFaults(context.getSimulation().getNetwork(), federation, context.createChoices(), victims);
         this.upgrades =

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a replica install another's state, and disturbs it while it copies the history. */
-record TransferFaults(RunContext context, Choices choices, VictimSelector victims, DiskFaults disks) {
+record TransferFaults(RunContext context, Choices choices, FaultTargetSelector victims, DiskFaults disks) {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("slow_history_copy", organization -> disturbCopy(organization, () -> () -> {})),

@@ -38,8 +38,8 @@ import dev.troth.protocol.Identifiers;
 import java.util.List;
 
 /** Stream messages that no correct organization would send. They name real rounds and other organizations' pledges. */
-final class NonsenseMessages {
-    private NonsenseMessages() {}
+final class InvalidMessages {
+    private InvalidMessages() {}
 
     static ByteString drawMessage(Choices choices, List<String> roundIds) {
         String roundId = roundIds.isEmpty()

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * is known to be silent or declined, unless it also gets a notice. It compares what the agents read from their feeds
  * with what the other plants will do, and reads no vote, confirmation or Notice message.
  */
-final class MissionChecker {
+final class DependencyChecker {
     /** An organization is known to be silent if a home has received nothing from it for this long. */
     static final long SILENCE_MILLIS = 10_000;
 
@@ -30,7 +30,7 @@ final class MissionChecker {
     private final long settledByMillis;
     private final Violations violations;
 
-    MissionChecker(FederationModel federation, FeedChecker feeds, long settledByMillis, Violations violations) {
+    DependencyChecker(FederationModel federation, FeedChecker feeds, long settledByMillis, Violations violations) {
         this.federation = federation;
         this.feeds = feeds;
         this.settledByMillis = settledByMillis;

@@ -3,7 +3,7 @@ package dev.troth.testkit.simulation.federation;
 import java.util.List;
 
 /** Chooses the replicas that a fault affects. */
-record VictimSelector(RunContext context, Choices choices, SimulatedFederation federation) {
+record FaultTargetSelector(RunContext context, Choices choices, SimulatedFederation federation) {
     /** Prefers the leader, whose failure exercises the most code. */
     SimulatedReplica drawReplica(SimulatedOrganization organization) {
         SimulatedReplica replica =

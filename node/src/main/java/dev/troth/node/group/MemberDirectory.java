@@ -14,9 +14,11 @@ import java.util.TreeMap;
  * What a replica knows of its group: the latest key set, the address of every member of any epoch, and the former members
  * that are revoked. Merging keeps the highest of each epoch, so replicas converge in any order of heartbeats. Immutable.
  */
-public record Roster(KeySet keySet, SortedMap<String, String> addresses, SortedMap<String, MemberEpochs> epochs) {
-    static Roster of(KeySet keySet) {
-        return new Roster(keySet, Collections.emptySortedMap(), Collections.emptySortedMap()).addKeySet(keySet);
+public record MemberDirectory(
+        KeySet keySet, SortedMap<String, String> addresses, SortedMap<String, MemberEpochs> epochs) {
+    static MemberDirectory of(KeySet keySet) {
+        return new MemberDirectory(keySet, Collections.emptySortedMap(), Collections.emptySortedMap())
+                .addKeySet(keySet);
     }
 
     /** Returns whether {@code replicaId} has left the key set and the Raft voters, and no later key set has listed it. */
@@ -47,11 +49,11 @@ public record Roster(KeySet keySet, SortedMap<String, String> addresses, SortedM
         return heartbeat.addAllMemberEpochs(epochs.values());
     }
 
-    Roster addKeySet(KeySet reported) {
+    MemberDirectory addKeySet(KeySet reported) {
         return merge(LinkHeartbeat.newBuilder().setKeySet(reported).build());
     }
 
-    Roster revoke(Collection<String> replicaIds, long epoch) {
+    MemberDirectory revoke(Collection<String> replicaIds, long epoch) {
         LinkHeartbeat.Builder revocations = LinkHeartbeat.newBuilder();
         replicaIds.forEach(id ->
                 revocations.addMemberEpochs(MemberEpochs.newBuilder().setId(id).setRevokedEpoch(epoch)));
@@ -59,7 +61,7 @@ public record Roster(KeySet keySet, SortedMap<String, String> addresses, SortedM
     }
 
     /** Returns this instance if {@code other} adds nothing. */
-    Roster merge(LinkHeartbeat other) {
+    MemberDirectory merge(LinkHeartbeat other) {
         KeySet reported = other.getKeySet();
         KeySet latest = reported.getEpoch() > keySet.getEpoch() ? reported : keySet;
         SortedMap<String, String> mergedAddresses = new TreeMap<>(addresses);
@@ -70,13 +72,14 @@ public record Roster(KeySet keySet, SortedMap<String, String> addresses, SortedM
                     .setId(member.getId())
                     .setLastListedEpoch(reported.getEpoch())
                     .build();
-            mergedEpochs.merge(member.getId(), listed, Roster::mergeEpochs);
+            mergedEpochs.merge(member.getId(), listed, MemberDirectory::mergeEpochs);
         }
         other.getKnownMembersList()
                 .forEach(member -> mergedAddresses.putIfAbsent(member.getId(), member.getPeerAddress()));
-        other.getMemberEpochsList().forEach(member -> mergedEpochs.merge(member.getId(), member, Roster::mergeEpochs));
+        other.getMemberEpochsList()
+                .forEach(member -> mergedEpochs.merge(member.getId(), member, MemberDirectory::mergeEpochs));
         latest.getMembersList().forEach(member -> mergedAddresses.put(member.getId(), member.getPeerAddress()));
-        Roster merged = new Roster(
+        MemberDirectory merged = new MemberDirectory(
                 latest,
                 Collections.unmodifiableSortedMap(mergedAddresses),
                 Collections.unmodifiableSortedMap(mergedEpochs));
