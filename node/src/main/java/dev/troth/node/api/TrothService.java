@@ -11,6 +11,7 @@ import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.api.feed.AgentGrants;
 import dev.troth.node.api.feed.ArchivedGrants;
 import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.api.feed.RecoveryFence;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.node.group.MemberAddresses;
 import dev.troth.node.history.CertifiedBlock;
@@ -106,6 +107,7 @@ public final class TrothService {
     private final PledgeDecoder decoder;
     private final StateReads stateReads;
     private final RoundReads roundReads;
+    private final RecoveryFence recoveryFence;
     private final EffectReads effectReads;
     private final RoundFeedReads roundFeedReads;
     private final ArchiveReads archiveReads;
@@ -124,6 +126,7 @@ public final class TrothService {
         TokenTable tokens =
                 new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
         replica.setTokenFinder(secretHash -> Optional.ofNullable(tokens.find(secretHash)));
+        recoveryFence = new RecoveryFence(replica.getStateReader());
         EffectFeed feed = new EffectFeed(replica.getStateReader());
         AgentGrants grants = new AgentGrants(
                 replica.getStateReader(),
@@ -177,6 +180,7 @@ public final class TrothService {
         outcomes = new OutcomeSubscriptions(executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
+        replica.addListener(recoveryFence);
         replica.addListener(feed);
         replica.addListener(grants);
         replica.addListener(block -> scopes.applyPuts(block.height(), AgentGrants.listPuts(block)));
@@ -292,10 +296,17 @@ public final class TrothService {
 
     public CompletableFuture<ListRoundUpdatesResponse> listRoundUpdates(
             Caller caller, ListRoundUpdatesRequest request) {
-        return access.runLongPoll(
-                caller,
-                request.getWaitMillis(),
-                callEnded -> roundFeedReads.listUpdates(caller.getTokenName(), request, callEnded));
+        return access.runLongPoll(caller, request.getWaitMillis(), callEnded -> {
+            RecoveryFence.Read read = recoveryFence.beginRead(request.getAfter(), request.getStale());
+            return roundFeedReads
+                    .listUpdates(
+                            caller.getTokenName(),
+                            request.toBuilder().setAfter(read.getFeedCursor()).build(),
+                            callEnded)
+                    .thenApply(page -> page.toBuilder()
+                            .setNextCursor(read.formatNextCursor(page.getNextCursor()))
+                            .build());
+        });
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
@@ -327,8 +338,17 @@ public final class TrothService {
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
-        return access.runLongPoll(
-                caller, request.getWaitMillis(), callEnded -> effectReads.listEffects(caller, request, callEnded));
+        return access.runLongPoll(caller, request.getWaitMillis(), callEnded -> {
+            RecoveryFence.Read read = recoveryFence.beginRead(request.getAfter(), request.getStale());
+            return effectReads
+                    .listEffects(
+                            caller,
+                            request.toBuilder().setAfter(read.getFeedCursor()).build(),
+                            callEnded)
+                    .thenApply(page -> page.toBuilder()
+                            .setNextCursor(read.formatNextCursor(page.getNextCursor()))
+                            .build());
+        });
     }
 
     public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {

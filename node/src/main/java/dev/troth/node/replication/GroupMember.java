@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupMember {
     private static final Duration HANDSHAKE_RETRY_INTERVAL = Duration.ofMillis(50);
 
-    /** Exceeds the elections that a lost majority can have held unseen, so none of its entries outranks or matches a new one. */
-    private static final int SITE_RECOVERY_TERM_GAP = 1 << 20;
-
     private static final String ABANDONED_DISK_REASON =
             "its disk is from before a site recovery, and may have blocks that the"
                     + " organization has abandoned. Move its data directory away";
@@ -140,7 +137,7 @@ final class GroupMember {
         int ownTerm = local.store().getVote().getTerm();
         return certifiedHeight > 0
                 && ownTerm > 0
-                && answer.getTerm() - ownTerm > SITE_RECOVERY_TERM_GAP / 2
+                && answer.getTerm() - ownTerm > ReplicatedLog.SITE_RECOVERY_TERM_GAP / 2
                 && answer.getDeclaredDisks() != DeclaredDisks.DECLARED_DISKS_ALL;
     }
 
@@ -232,7 +229,7 @@ final class GroupMember {
                 leaderTermReader.applyAsLong(certifiedHeight));
         local.store()
                 .writeVote(RaftVote.newBuilder()
-                        .setTerm(Math.toIntExact(knownTerm + SITE_RECOVERY_TERM_GAP))
+                        .setTerm(Math.toIntExact(knownTerm + ReplicatedLog.SITE_RECOVERY_TERM_GAP))
                         .setCandidateId(replicaId)
                         .build());
         declareDiskIntact(leaderTermReader);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An organization's agreed sequence of opaque blocks, numbered by height from 1. Any thread may call these methods. */
 public interface ReplicatedLog {
+    /** Exceeds the elections that a lost majority can have held unseen, so none of its entries outranks or matches a new one. */
+    int SITE_RECOVERY_TERM_GAP = 1 << 20;
+
     /** The leader never has more blocks than this proposed and not yet certified, apart from those behind a stall. */
     int MAX_UNCERTIFIED_BLOCKS = 16;
 

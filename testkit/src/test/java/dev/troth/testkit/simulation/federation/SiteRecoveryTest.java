@@ -9,12 +9,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.node.api.TrothService;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListRoundUpdatesRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
@@ -26,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -305,6 +312,39 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThatPledgesClear();
     }
 
+    @Test
+    void refusesTheFeedCursorsOfLostBlocks() {
+        network.isolate(listMachines(pair));
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        issueLocalEffect(pair.getFirst(), "lost");
+        String effectCursor = call(pair.getFirst(), listEffects("")).getNextCursor();
+        String roundCursor = call(pair.getFirst(), listRoundUpdates("now")).getNextCursor();
+        losePair();
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        issueLocalEffect(survivor, "new");
+
+        assertRefused(survivor, listEffects(effectCursor), ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
+        assertThatThrownBy(() -> call(survivor, listRoundUpdates(roundCursor)))
+                .hasMessageContaining("last site recovery");
+        ListEffectsResponse page = call(survivor, listEffects(""));
+        assertThat(page.getEffectsList()).extracting(Effect::getId).containsExactly("org-2:new");
+        String newRoundCursor = call(survivor, listRoundUpdates("now")).getNextCursor();
+        issueLocalEffect(survivor, "later");
+        survivor.beginOutage(SimulatedMachine::losePower).run();
+        waitUntilRecovered();
+        for (SimulatedReplica replica : List.of(survivor, restored.getFirst())) {
+            assertThat(call(replica, listEffects(page.getNextCursor())).getEffectsList())
+                    .extracting(Effect::getId)
+                    .containsExactly("org-2:later");
+            assertThat(call(replica, listRoundUpdates(newRoundCursor)).getUpdatesList())
+                    .hasSize(2);
+            assertRefused(replica, listEffects(effectCursor), ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
+        }
+    }
+
     /** Passes only while nothing fences a pair that has never stopped. */
     @Test
     @Tag("known-issue")
@@ -411,6 +451,23 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         var _ = send(pair.getFirst(), submit("unseen"));
         simulation.runFor(ofSeconds(10));
         monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+    }
+
+    /** Finalizes a round of the participant with one pledge of its own. Both have the given {@code name}. */
+    private void issueLocalEffect(SimulatedReplica replica, String name) {
+        call(replica, openRound(name, 1, ofSeconds(5)));
+        call(replica, submit("org-2:" + name, name, "org-2:plant"));
+        simulation.runFor(ofSeconds(10));
+    }
+
+    private static Function<TrothService, CompletableFuture<ListEffectsResponse>> listEffects(String after) {
+        return service -> service.listEffects(
+                ADMIN, ListEffectsRequest.newBuilder().setAfter(after).build());
+    }
+
+    private static Function<TrothService, CompletableFuture<ListRoundUpdatesResponse>> listRoundUpdates(String after) {
+        return service -> service.listRoundUpdates(
+                ADMIN, ListRoundUpdatesRequest.newBuilder().setAfter(after).build());
     }
 
     private void losePair() {
