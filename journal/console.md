@@ -99,7 +99,7 @@ largest firm pledge that would be admitted for that whole interval; a running in
 another window, enter its start and end. "Holders" marks pending pledges and shared ones that no
 longer fit, and says what became of each commitment's effect.
 
-The console is plain ES modules in [`node`'s resources](../node/src/main/resources/dev/troth/node/console), with no build
+The console is plain ES modules in `node/src/main/resources/dev/troth/node/console`, with no build
 step, on the public [HTTP API](../docs/api.md). `main.js` renders the current page from its state, and `dom.js` patches the
 result into the document. The Content-Security-Policy allows no inline code, and no markup from strings.
 

@@ -72,7 +72,7 @@ their first key. Leaving names out of the digest, as bf289fd did, saves little m
 
 A checkpoint block's header carries, in `state_digest`, the digest of the previous checkpoint's state; other headers have
 none. The header's own version selects the digest. The rows are defined in `state.proto` and `chain.proto`, and their keys in
-[`Table`](../core/src/main/java/dev/troth/core/state/Table.java). No digest covers the effect feed, which is derived from events.
+`Table`. No digest covers the effect feed, which is derived from events.
 
 ### Version 4
 
@@ -91,7 +91,7 @@ Both are sums as in version 2. The first checkpoint header of version 4 still ha
 
 ### Version 2
 
-The digest is a function of the state alone, so [`StateSum`](../core/src/main/java/dev/troth/core/digest/StateSum.java) can
+The digest is a function of the state alone, so `StateSum` can
 compute it from a copy of a store. It is the multiset hash LtHash16 of the state's entries:
 
 ```
@@ -103,9 +103,9 @@ digest             = H(16, the lanewise sum of all expansions modulo 65,536)
 | Entry | Key | Value |
 | --- | --- | --- |
 | A round at its home | `0x0B ‖ round_id` | `RoundRow` without `partial_chunk` |
-| Its accepted pledges, 32 at a time | `0x0D ‖ round_id ‖ 0x00 ‖ u64(index of the first)` | Field 1 for each: [`AcceptedPledgeEncoding`](../core/src/main/java/dev/troth/core/round/AcceptedPledgeEncoding.java) |
+| Its accepted pledges, 32 at a time | `0x0D ‖ round_id ‖ 0x00 ‖ u64(index of the first)` | Field 1 for each: `AcceptedPledgeEncoding` |
 | A round at a participant | `0x08 ‖ round_id` | `ParticipationRow` without `last_page` |
-| Its own pledges, 32 at a time | `0x0A ‖ round_id ‖ 0x00 ‖ u64(index of the first)` | Field 1 for each: [`PledgeEncoding`](../core/src/main/java/dev/troth/core/escrow/page/PledgeEncoding.java) |
+| Its own pledges, 32 at a time | `0x0A ‖ round_id ‖ 0x00 ‖ u64(index of the first)` | Field 1 for each: `PledgeEncoding` |
 | A pledge name, a decided round, and any other row of a table | Its key | Its row |
 | The chain state and the federation | `0x40`, `0x41` | `StoredChainState`, `Federation` |
 

@@ -79,6 +79,14 @@ class LauncherTest {
         assertThat(installation.resolve("sdk/proto/troth/v1/api.proto")).isNotEmptyFile();
     }
 
+    @Test
+    void containsTheTargetOfEveryRelativeLink() throws Exception {
+        installRelease("0.4.0", "netty-1.jar");
+
+        assertThat(installation.resolve("docs/guarantees.md")).isNotEmptyFile();
+        assertThat(MarkdownLinks.findBrokenLinks(installation)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"TROTH_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
     void selectsACollectorOnlyIfTheUserSelectsNone(String variable) throws Exception {
