@@ -143,8 +143,9 @@ final class Announcements {
     void sendDeferred(int peerCount, Consumer<RoundActor> markChanged) {
         for (String memberId : List.copyOf(backlogsByMember.keySet())) {
             Backlog backlog = Objects.requireNonNull(backlogsByMember.get(memberId));
-            FlowWindows windows = Objects.requireNonNull(findWindows(memberId));
-            while (backlog.roundCount > 0 && windows.hasRoundCredit(2, peerCount)) {
+            // A retired member has no windows. Its backlog ends with the rounds' decisions.
+            FlowWindows windows = findWindows(memberId);
+            while (windows != null && backlog.roundCount > 0 && windows.hasRoundCredit(2, peerCount)) {
                 RoundActor round = findFirstDeferred(memberId, backlog.lowerBound);
                 backlog.lowerBound = round;
                 if (!round.openedImminent && !windows.hasRoundCredit(1, peerCount)) {

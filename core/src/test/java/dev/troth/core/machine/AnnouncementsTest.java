@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
@@ -7,6 +8,7 @@ import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
+import static dev.troth.core.machine.Requests.createRetire;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -138,6 +140,21 @@ class AnnouncementsTest extends FlowScenario {
         federation.runUntil(deadlineMillis + 1_540);
 
         assertThat(listAnnounced("east").size()).isGreaterThan(announcedCount);
+    }
+
+    @Test
+    void decidesTheRoundsWhoseAnnouncementsAwaitARetiredMember() {
+        setBudget("east");
+        federation.pause("east", START + 1_000 * HOUR);
+        openRounds(1_200, DAY_AHEAD);
+
+        federation.execute("home", ADMIN, createRetire("east"));
+        federation.storeCheckpoints();
+        federation.runUntil(START + HOUR + 3_000);
+
+        assertThat(federation.getOrganization("home").events)
+                .filteredOn(event -> event.getRound().hasSettled())
+                .hasSize(1_200);
     }
 
     private int openRounds(int count, RoundTerms terms) {
