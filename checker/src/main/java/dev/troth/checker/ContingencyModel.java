@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -167,11 +168,7 @@ final class ContingencyModel {
         if (!canCall(timeMillis) || solver.sumCalledKw(solveExpected()) >= terms.getTargetKw()) {
             violations.add(STANDBY, "round %s called at %d, too late or without a shortfall", round.id, timeMillis);
         }
-        // A call can restore the condition of every live pledge.
-        long previousLiveKw = round.pledges.stream()
-                .filter(HomePledge::isLive)
-                .mapToLong(pledge -> pledge.committedKw)
-                .sum();
+        boolean hasAlternative = canAvoidOverdueOwners(timeMillis);
         for (int position = 0; position < called.size(); position++) {
             HomePledge pledge = called.get(position);
             pledge.disposition = DISPOSITION_COMMITTED;
@@ -192,7 +189,10 @@ final class ContingencyModel {
             }
         }
         checkMaximum(sumRemainingKw());
-        checkSupport(called, expected, previousLiveKw);
+        if (sumRemainingKw() < terms.getRequiredKw() && canCancel(timeMillis)) {
+            violations.add(STAND_DOWN, "round %s called standby that cannot prevent its stand-down", round.id);
+        }
+        checkSupport(called, expected, hasAlternative);
         HomePledge last = called.stream().max(createCallOrder()).orElseThrow();
         if (solver.sumCalledKw(solver.solveCalled(
                                 pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
@@ -204,18 +204,36 @@ final class ContingencyModel {
         }
     }
 
-    private void checkSupport(List<HomePledge> called, BitSet expected, long previousLiveKw) {
+    /** Returns whether unconditional standby of owners that are not overdue fits {@code max_kw}, and prevents a stand-down. */
+    private boolean canAvoidOverdueOwners(long timeMillis) {
+        // A call can restore the condition of every live pledge.
+        long freeKw = terms.getMaxKw()
+                - round.pledges.stream()
+                        .filter(HomePledge::isLive)
+                        .mapToLong(pledge -> pledge.committedKw)
+                        .sum();
+        ClosingModel closing = Objects.requireNonNull(round.closing);
+        List<HomePledge> fitting = streamUnconditionalStandby()
+                .filter(pledge ->
+                        !closing.isOverdue(pledge.organizationId) && Terms.getMinKw(getTerms(pledge)) <= freeKw)
+                .toList();
+        LongSummaryStatistics amountsKw =
+                fitting.stream().mapToLong(pledge -> pledge.kw).summaryStatistics();
+        boolean fitTogether = fitting.stream()
+                        .mapToLong(pledge -> Terms.getMinKw(getTerms(pledge)))
+                        .sum()
+                <= freeKw;
+        long addedKw = Math.min(freeKw, fitTogether ? amountsKw.getSum() : amountsKw.getMax());
+        return !fitting.isEmpty() && (!canCancel(timeMillis) || sumRemainingKw() + addedKw >= terms.getRequiredKw());
+    }
+
+    private void checkSupport(List<HomePledge> called, BitSet expected, boolean hasAlternative) {
         Set<String> unreachableIds = findUnreachableOwnerIds();
         if (called.stream().anyMatch(pledge -> unreachableIds.contains(pledge.organizationId))) {
             violations.add(STANDBY, "round %s called an owner that has not answered a timeout", round.id);
         }
         ClosingModel closing = Objects.requireNonNull(round.closing);
         if (terms.getMaxKw() != 0 && canCall(changeMillis + ProbeModel.TOLERANCE_MILLIS)) {
-            long freeKw = terms.getMaxKw() - previousLiveKw;
-            boolean hasAlternative = Stream.concat(streamUnconditionalStandby(), called.stream())
-                    .anyMatch(pledge -> !getTerms(pledge).hasCondition()
-                            && !closing.isOverdue(pledge.organizationId)
-                            && pledge.kw <= freeKw);
             if (called.stream()
                     .map(pledge -> pledge.organizationId)
                     .anyMatch(id -> closing.isOverdue(id) ? hasAlternative : !closing.hasRecentAnswer(id))) {

@@ -133,7 +133,8 @@ final class ContingencyRules {
             // An owner is overdue after a pause of a second, which must cause neither a notice nor a stand-down.
             StandbyCall callOfAll = selectCall(committed, live, new BitSet(0));
             remainingKw = callOfAll == null ? remainingKw : Math.max(remainingKw, callOfAll.getRemainingKw());
-            call = call == null ? callOfAll : call;
+            // A call that misses required_kw could leave too little of max_kw for the overdue owners.
+            call = call == null || mayStandDown ? callOfAll : call;
         }
         if (mayStandDown && remainingKw < terms.getRequiredKw()) {
             return RoundEvent.newBuilder()

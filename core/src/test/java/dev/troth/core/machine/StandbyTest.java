@@ -248,6 +248,22 @@ class StandbyTest extends ContingencyScenario {
     }
 
     @Test
+    void leavesTheMaximumToAnOverdueOwnerWhoseStandbyAlonePreventsAStandDown() {
+        decideRound(
+                createCappedTerms().setStandbyKw(700).setMaxKw(850).setRequiredKw(800),
+                createFirm("north:peaker", 450));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 62_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 63_000);
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter");
+    }
+
+    @Test
     void callsAnOverdueOwnerIfNoOtherStandbyFitsTheMaximum() {
         decideRound(createCappedTerms().setStandbyKw(450).setMaxKw(800), createFirm("north:peaker", 200));
         acknowledgeCommitted();
