@@ -44,6 +44,16 @@ class RandomClosingTest {
         });
     }
 
+    @Test
+    void decidesPostponedRoundsCorrectlyAndInTime() {
+        checkSeeds(100, seed -> {
+            var workload =
+                    new ClosingWorkload(seed, seed % 2 == 0 ? EscrowLimits.DEFAULT : TestFederation.BURST_LIMITS);
+            workload.federation.postponeRounds(seed);
+            return workload;
+        });
+    }
+
     private static void checkSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         Seeds.checkAll(seedCount, seed -> {

@@ -31,6 +31,15 @@ class RandomContingencyTest {
         });
     }
 
+    @Test
+    void keepsEveryPromiseWithRetainedConditions() {
+        checkSeeds(seed -> {
+            var workload = new ContingencyWorkload(seed);
+            workload.federation.postponeRounds(seed);
+            return workload;
+        });
+    }
+
     private static void checkSeeds(LongFunction<ContingencyWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         Seeds.checkAll(100, seed -> {

@@ -127,6 +127,15 @@ final class TestFederation {
         }
     }
 
+    /** Each leader postpones the rounds of a random size until a random block, about 100 ms later. */
+    void postponeRounds(long seed) {
+        SplittableRandom limits = new SplittableRandom(seed);
+        for (TestOrganization organization : organizations.values()) {
+            int maxRoundWork = limits.nextInt(1, 5);
+            organization.blockCustomizer = block -> block.setMaxRoundWork(limits.nextInt(12) == 0 ? 0 : maxRoundWork);
+        }
+    }
+
     /** Delays every message to or from the organization, including those in flight. */
     void isolate(String organizationId, long untilMillis) {
         isolatedUntil.merge(organizationId, untilMillis, Math::max);
