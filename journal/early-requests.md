@@ -70,7 +70,7 @@ still awaits a vote.
 
 The home asks each owner one round trip before the deadline, so that it can decide in the deadline's own block.
 
-- It asks at most 1 s early. The lead is 11/8 of the smallest of its
+- It asks at most 1 s early. The lead is 11/8 (9/8 in a round of versions 2 and 3) of the smallest of its
   last 16 round trips to that organization. A home that has measured none asks at the deadline.
 - The owner gets a probe, and a request for each claim's total, which follows later pledges, withdrawals and replacements.
 - A round that still misses its target probes its whole audience, if that has at most 16 members, and otherwise those with a lead of 150 ms or more. So does a round without pledges. A shared pledge that arrives in the last round trip still needs one for its grant.

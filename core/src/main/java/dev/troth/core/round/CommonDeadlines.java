@@ -118,7 +118,7 @@ public final class CommonDeadlines {
 
     /** The lead is longer than one round's, because an answer that misses the deadline delays all of the rounds. */
     private long getProbeMillis(long deadlineMillis, String peerId) {
-        int leadMillis = roundTrips.getLeadMillis(peerId) * 6 / 5;
+        int leadMillis = roundTrips.getLeadMillis(peerId, RoundTrips.Lead.GRANTS) * 6 / 5;
         return deadlineMillis - Math.max(MIN_PROBE_LEAD_MILLIS, leadMillis - leadMillis % PROBE_LEAD_STEP_MILLIS);
     }
 }

@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import dev.troth.proto.RoundTripsRow;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +18,32 @@ final class RoundTrips {
     /** Organizations at about the same distance are asked in one block. */
     private static final int LEAD_STEP_MILLIS = 4;
 
+    /** How a round closes. Its factor is a rule, so that of {@link #VOTES} never changes. */
+    enum Lead {
+        VOTES(9),
+        GRANTS(11);
+
+        private final int eighthCount;
+
+        Lead(int eighthCount) {
+            this.eighthCount = eighthCount;
+        }
+
+        private int computeMillis(int roundTripMillis) {
+            return roundUp(roundTripMillis * eighthCount / 8);
+        }
+    }
+
     private static final class Samples {
         /** The latest first. */
         final int[] millis = new int[SAMPLE_COUNT];
 
         int count;
-        int leadMillis;
+        int smallestMillis;
     }
 
     private final Map<String, Samples> samplesByPeer = new HashMap<>();
-    private long leadSumMillis;
+    private final Map<Lead, Integer> leadSumsMillis = new EnumMap<>(Lead.class);
 
     RoundTrips(List<RoundTripsRow> rows) {
         rows.forEach(row -> row.getMillisList().reversed().forEach(millis -> addSample(row.getPeerId(), millis)));
@@ -41,18 +58,20 @@ final class RoundTrips {
         for (int index = 0; index < samples.count; index++) {
             smallestMillis = Math.min(smallestMillis, samples.millis[index]);
         }
-        int leadMillis = roundUp(smallestMillis * 11 / 8);
-        leadSumMillis += leadMillis - samples.leadMillis;
-        samples.leadMillis = leadMillis;
+        for (Lead lead : Lead.values()) {
+            int changeMillis = lead.computeMillis(smallestMillis) - lead.computeMillis(samples.smallestMillis);
+            leadSumsMillis.merge(lead, changeMillis, Integer::sum);
+        }
+        samples.smallestMillis = smallestMillis;
     }
 
     /** An organization without a sample gets the mean of the others. Returns 0 if no organization has one. */
-    int getLeadMillis(String peerId) {
+    int getLeadMillis(String peerId, Lead lead) {
         Samples samples = samplesByPeer.get(peerId);
         if (samples != null) {
-            return samples.leadMillis;
+            return lead.computeMillis(samples.smallestMillis);
         }
-        return samplesByPeer.isEmpty() ? 0 : roundUp((int) (leadSumMillis / samplesByPeer.size()));
+        return samplesByPeer.isEmpty() ? 0 : roundUp(leadSumsMillis.getOrDefault(lead, 0) / samplesByPeer.size());
     }
 
     List<RoundTripsRow> toRows() {
