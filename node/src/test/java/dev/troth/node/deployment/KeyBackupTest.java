@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.ledger.key.SigningKey;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeyBackupContent;
 import dev.troth.proto.KeySet;
@@ -63,6 +64,27 @@ class KeyBackupTest {
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThatThrownBy(() -> ReplicaDirectory.restore(replica.path(), content))
                 .hasMessageContaining("is not empty");
+    }
+
+    /** If this test fails, the change makes released key backups unreadable. The fixture never changes. */
+    @Test
+    void restoresTheBackupOfRelease040() throws IOException {
+        var released = new KeyBackup(Path.of("src/test/fixtures/key-backup-0.4.0.keys"));
+        if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(released.file())) {
+            Files.createDirectories(released.file().getParent());
+            released.write(replica.readKeyBackupContent(), PASSPHRASE);
+        }
+
+        ReplicaDirectory restored = ReplicaDirectory.restore(directory.resolve("restored"), released.read(PASSPHRASE));
+
+        KeyBackupContent content = restored.readKeyBackupContent();
+        assertThat(KeyBackup.getOwnerId(content)).isEqualTo("north:replica-1");
+        assertThat(content.getConfig().getFederationFile()).isEqualTo("federation.json");
+        assertThat(content.getSigningKeysList())
+                .map(pem -> SigningKey.fromPem(pem).getPublicKey())
+                .containsExactly(content.getMember().getPublicKey());
+        assertThat(content.getTlsKey()).contains("PRIVATE KEY");
+        assertThat(content.getTlsCertificate()).startsWith("-----BEGIN CERTIFICATE-----");
     }
 
     @Test
