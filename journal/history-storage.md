@@ -54,3 +54,24 @@ acknowledgements, and no check of the rules version. All but the first were plan
 
 The S3 test timed out at its second write. I first suspected the client, and then the number of volumes that the server creates. A
 new SeaweedFS accepts one write, and blocks the next until it has run for 15 s; `curl` showed a similar wait. The test now waits for two writes.
+
+## Independent test
+
+Reading the code found these faults, and running it found no loss.
+
+| Fault | Fix |
+| --- | --- |
+| A copy whose reads fail, as on a bad sector, was taken for an outage. The scrub repeated that object forever, and verified no later one | It is rewritten from an intact copy. A store that is down fails that write too |
+| A read of an old round held its capacity in the queue of snapshots while it waited for a store. 1,000 such reads, or 25 of large rounds, blocked the reads of current rounds | Old rounds have a queue of their own |
+| The scan for the grants of rules version 1 could wait for a store on the executor that decodes large pledge batches | It has its own executor |
+| The error for a malformed credentials file quoted the secret | It quotes nothing |
+| With an empty proxy configuration, the SDK still asks the JVM's `ProxySelector`, and so obeys `https.proxyHost` | The connection is opened with `Proxy.NO_PROXY` |
+| Every segment with a message to a lost peer stayed local, even after that peer's retirement | A `RETIRED` peer holds none. If it returns, its stream is read from the stores, on their executor |
+| A start compares stored conflict evidence with the disputed block. With the stores down it halted, and reported lost blocks | That block's segment stays local |
+
+The objects of an interrupted upload are still never deleted. Replicas may hold different manifests of one segment, so no replica can tell
+that an object is unused, and a credential that cannot delete protects the only copies.
+
+Power loss on real processes: 2 organizations of 3 replicas, built with segments of 256 blocks, with each disk and each of two shared directory stores
+on its own ext4 image. One organization and both stores lost their unsynced writes 23 times in 5 minutes, triggered by the start of an upload,
+a published manifest or a local manifest. Each replica then replayed its 7,440 or 7,763 blocks with only one of the two stores.

@@ -102,23 +102,30 @@ public final class MirroredStore {
     }
 
     /**
-     * Replaces each copy that is missing or that {@code isIntact} rejects, and returns what it is replaced with: an intact
-     * copy, or else {@code fallback}.
+     * Replaces each copy that is missing, unreadable or rejected by {@code isIntact}, and returns what it is replaced with:
+     * an intact copy, or else {@code fallback}. A store that is down fails the write too.
      */
     public ByteString repairCopies(String key, Predicate<ByteString> isIntact, @Nullable ByteString fallback) {
         ByteString content = fallback;
         List<ObjectStore> damagedStores = new ArrayList<>();
+        StoreException readError = null;
         for (ObjectStore store : stores) {
-            ByteString copy = getCopy(store, key);
-            if (copy != null && isIntact.test(copy)) {
-                content = copy;
-            } else {
+            try {
+                ByteString copy = getCopy(store, key);
+                if (copy != null && isIntact.test(copy)) {
+                    content = copy;
+                    continue;
+                }
                 errorCount.incrementAndGet();
-                damagedStores.add(store);
+            } catch (StoreException e) {
+                readError = e;
             }
+            damagedStores.add(store);
         }
         if (content == null) {
-            throw new LostObjectException("key=" + keyPrefix + key + " is missing or damaged in every store");
+            throw readError != null
+                    ? readError
+                    : new LostObjectException("key=" + keyPrefix + key + " is missing or damaged in every store");
         }
         for (ObjectStore store : damagedStores) {
             putVerifiedCopy(store, key, content);

@@ -6,6 +6,7 @@ import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Event;
 import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
@@ -58,8 +59,10 @@ final class RoundReads {
     private final ReceiptReader receipts;
     private final WaitRegistry waiters;
 
-    private final ViewQueue smallViews = new ViewQueue();
-    private final ViewQueue largeViews = new ViewQueue();
+    private final ViewQueue smallViews = new ViewQueue(ViewQueue.CAPACITY);
+    private final ViewQueue largeViews = new ViewQueue(ViewQueue.CAPACITY);
+    /** These snapshots can wait for a history store, so they take no capacity from the others. */
+    private final ViewQueue offloadedViews = new ViewQueue(ViewQueue.CAPACITY / 10);
     /** Guarded by this, like the batches in it. */
     private final Map<PageKey, Batch> openBatches = new HashMap<>();
 
@@ -204,12 +207,20 @@ final class RoundReads {
         }
         int pledgeCount =
                 key.listsPending() ? key.limit() : queries.countVisitedPledges(key.roundId(), key.after(), key.limit());
-        ViewQueue.Reservation reservation = (pledgeCount <= MAX_SMALL_VIEW_PLEDGE_COUNT ? smallViews : largeViews)
+        ViewQueue.Reservation reservation = selectQueue(queries.getRoundSummary(key.roundId()), pledgeCount)
                 .createReservation(pledgeCount, () -> apiExecutor.execute(() -> readBatch(key, batch)));
         synchronized (this) {
             batch.reservation = reservation;
             return batch.equals(openBatches.get(key)) && reservation.tryAcquire() && openBatches.remove(key, batch);
         }
+    }
+
+    private ViewQueue selectQueue(@Nullable RoundView summary, int pledgeCount) {
+        MessageLocation outcome = summary == null ? null : summary.getOutcomeLocation();
+        if (outcome != null && receipts.isOffloaded(outcome)) {
+            return offloadedViews;
+        }
+        return pledgeCount <= MAX_SMALL_VIEW_PLEDGE_COUNT ? smallViews : largeViews;
     }
 
     private static Snapshot captureSnapshot(StateQueries queries, PageKey key, Batch batch) {

@@ -162,7 +162,7 @@ public final class TrothService {
         if (!grants.isRestored()) {
             new ArchivedGrants(
                             replica.getHistory(),
-                            bulkExecutor,
+                            environment.createExecutor("history-grants"),
                             grants,
                             subjects -> executor.execute(() -> effectReads.signalAgents(subjects)))
                     .startScan();

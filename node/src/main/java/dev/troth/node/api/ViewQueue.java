@@ -38,11 +38,16 @@ final class ViewQueue {
     }
 
     private final SequencedSet<Reservation> waiting = new LinkedHashSet<>();
+    private final int capacity;
     private int usedCapacity;
+
+    ViewQueue(int capacity) {
+        this.capacity = capacity;
+    }
 
     /** {@code onGranted} runs on the thread that frees the capacity, and must not release a reservation itself. */
     Reservation createReservation(int pledgeCount, Runnable onGranted) {
-        return new Reservation(Math.min(CAPACITY, FIXED_COST + pledgeCount), onGranted);
+        return new Reservation(Math.min(capacity, FIXED_COST + pledgeCount), onGranted);
     }
 
     private synchronized boolean grantOrEnqueue(Reservation reservation) {
@@ -68,7 +73,7 @@ final class ViewQueue {
     }
 
     private boolean tryGrant(Reservation reservation) {
-        reservation.granted = usedCapacity + reservation.cost <= CAPACITY;
+        reservation.granted = usedCapacity + reservation.cost <= capacity;
         usedCapacity += reservation.granted ? reservation.cost : 0;
         return reservation.granted;
     }

@@ -14,10 +14,13 @@ import dev.troth.proto.HistoryStore;
 import dev.troth.proto.Member;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.S3Credentials;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -106,13 +109,24 @@ public final class HistoryStores {
                 BUCKET_NAME.matcher(entry.getBucket()).matches(),
                 "bucket=" + entry.getBucket() + " is not a bucket name");
         Path credentialsFile = resolvePath(entry.getCredentialsFile());
-        S3Credentials credentials =
-                Json.readFile(credentialsFile, S3Credentials.newBuilder()).build();
+        S3Credentials credentials = readCredentials(credentialsFile);
         require(
                 !credentials.getAccessKeyId().isBlank()
                         && !credentials.getSecretAccessKey().isBlank(),
                 credentialsFile + " needs access_key_id and secret_access_key");
         return new S3Store(endpoint, entry.getRegion(), entry.getBucket(), credentials);
+    }
+
+    /** Omits the parser's message, which can quote the secret. */
+    private S3Credentials readCredentials(Path file) {
+        try {
+            return Json.parse(Files.readAllBytes(file), S3Credentials.newBuilder())
+                    .build();
+        } catch (IOException e) {
+            throw InputErrors.createUnreadable(file, e);
+        } catch (ApiException _) {
+            throw createError(file + " is not a JSON object with only the strings access_key_id and secret_access_key");
+        }
     }
 
     private URI parseEndpoint(String text) {

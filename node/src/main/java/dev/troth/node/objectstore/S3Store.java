@@ -7,8 +7,9 @@ import dev.troth.ledger.store.StoreException;
 import dev.troth.proto.S3Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -17,7 +18,6 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -26,7 +26,8 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** A bucket of an S3-compatible server. It contacts no host but the endpoint. */
 final class S3Store implements ObjectStore {
-    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+    private static final int READ_TIMEOUT_MILLIS = 10_000;
 
     private final S3Client client;
     private final String bucket;
@@ -51,13 +52,20 @@ final class S3Store implements ObjectStore {
                 // Not every server supports these checksums, and each object is verified by its SHA-256.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
-                        .socketTimeout(SOCKET_TIMEOUT)
-                        .proxyConfiguration(ProxyConfiguration.builder()
-                                .useEnvironmentVariablesValues(false)
-                                .useSystemPropertyValues(false)
-                                .build()))
+                .httpClient(UrlConnectionHttpClient.create(S3Store::openConnection))
                 .build();
+    }
+
+    /** The SDK's own factory uses the JVM's proxy selector, even if its proxy configuration is empty. */
+    private static HttpURLConnection openConnection(URI uri) {
+        try {
+            var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+            connection.setReadTimeout(READ_TIMEOUT_MILLIS);
+            return connection;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -32,7 +32,7 @@ final class BacklogReader {
     }
 
     /**
-     * Passes {@code callback}, on the disk executor, the slice whose first batch contains {@code sequence}. It is empty if
+     * Passes {@code callback}, on any executor, the slice whose first batch contains {@code sequence}. It is empty if
      * the message is acknowledged, or its block is damaged and not yet repaired. A cancelled read ends early, so a peer
      * that keeps replacing its subscription builds no queue of reads.
      */
@@ -42,15 +42,24 @@ final class BacklogReader {
             BooleanSupplier isCancelled,
             Consumer<Optional<SliceBuilder.EncodedSlice>> callback) {
         diskExecutor.execute(() -> {
-            if (!isCancelled.getAsBoolean()) {
-                callback.accept(buildSlice(receiver, sequence, isCancelled));
+            if (isCancelled.getAsBoolean()) {
+                return;
             }
+            List<StreamIndex.Entry> entries = index.findEntries(receiver, sequence, SliceBuilder.MAX_BATCH_COUNT);
+            // Only a retired receiver has unacknowledged messages in the history stores.
+            entries.stream()
+                    .map(StreamIndex.Entry::height)
+                    .filter(history::isOffloaded)
+                    .findAny()
+                    .map(height -> history.selectExecutor(height, diskExecutor))
+                    .orElse(Runnable::run)
+                    .execute(() -> callback.accept(buildSlice(receiver, sequence, entries, isCancelled)));
         });
     }
 
     private Optional<SliceBuilder.EncodedSlice> buildSlice(
-            String receiver, long sequence, BooleanSupplier isCancelled) {
-        List<StreamIndex.Entry> entries = index.findEntries(receiver, sequence, SliceBuilder.MAX_BATCH_COUNT);
+            String receiver, long sequence, List<StreamIndex.Entry> firstEntries, BooleanSupplier isCancelled) {
+        List<StreamIndex.Entry> entries = firstEntries;
         // Read after the index, which is updated after the state, so that it knows every epoch that ends in the
         // entries.
         var slice = new SliceBuilder(Objects.requireNonNull(context.getChainState()));

@@ -20,6 +20,7 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
@@ -29,6 +30,7 @@ import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.Retirement;
+import dev.troth.proto.RetirementState;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamRequest;
 import java.util.HashMap;
@@ -249,6 +251,22 @@ public final class PeerStreams implements Projection {
 
     public List<Retirement> listRetirements() {
         return context.getRetirements().listRetirements();
+    }
+
+    /** Returns whether {@code peerId} has the state {@code RETIRED}, and not only {@code RETIRING}. */
+    public boolean isFullyRetired(String peerId) {
+        return listRetirements().stream()
+                .anyMatch(retirement -> retirement.getId().equals(peerId)
+                        && retirement.getState() == RetirementState.RETIREMENT_STATE_RETIRED);
+    }
+
+    /** Returns the heights of this organization's blocks that each start compares with stored evidence. */
+    public List<Long> listDisputedHeights() {
+        return evidence.listConflicts().stream()
+                .map(stored -> Certificates.getTrustedHeader(stored.conflict().getFirst()))
+                .filter(header -> header.getOrganizationId().equals(context.getOrganizationId()))
+                .map(BlockHeader::getHeight)
+                .toList();
     }
 
     public List<MemberStatus> getMemberStatuses() {

@@ -536,7 +536,9 @@ public final class Replica implements ReplicaService {
                     config.organizationId(),
                     config.replicaId(),
                     () -> config.replicaId().equals(log.getStatus().leaderId()),
-                    checkpoints::getStoredHeight);
+                    checkpoints::getStoredHeight,
+                    peers::isFullyRetired,
+                    peers::listDisputedHeights);
             new SegmentOffloader(environment, settings, owner, archive, history, repair).start();
         }
     }

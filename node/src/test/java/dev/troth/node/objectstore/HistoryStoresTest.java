@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.store.LostObjectException;
 import dev.troth.ledger.store.MirroredStore;
@@ -16,16 +17,25 @@ import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.SocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryStoresTest {
     private static final Federation FEDERATION = Federation.newBuilder()
@@ -45,9 +55,7 @@ class HistoryStoresTest {
         assumeTrue(Files.isExecutable(SeaweedServer.EXECUTABLE), SeaweedServer.EXECUTABLE + " is not installed");
         Files.createDirectory(directory.resolve("mount"));
         try (var server = new SeaweedServer(Files.createDirectory(directory.resolve("server")))) {
-            String stores = """
-                    {"endpoint": "%s", "region": "local", "bucket": "history", "credentials_file": "s3.json"},
-                    {"directory": "mount"}""".formatted(server.getEndpoint());
+            String stores = formatStores(server.getEndpoint().toString());
             writeCredentials(SeaweedServer.SECRET_ACCESS_KEY);
             waitUntilWritable(server, stores);
             MirroredStore store = openStores(stores).store();
@@ -109,6 +117,69 @@ class HistoryStoresTest {
         writeCredentials("");
 
         assertThatThrownBy(() -> openStores(stores)).hasMessageContainingAll("history_storage", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"access_key_id\": \"id\", \"secret_access_key\": wJalrXUtnFEMI}",
+                "{\"id\": \"wJalrXUtnFEMI\"}",
+                "{\"wJalrXUtnFEMI\": \"\"}",
+                "\"wJalrXUtnFEMI\"",
+                "wJalrXUtnFEMI"
+            })
+    void quotesNoPartOfAMalformedCredentialsFile(String content) throws IOException {
+        Files.writeString(directory.resolve("s3.json"), content);
+
+        assertThatThrownBy(() -> openStores(formatStores("https://s3.invalid")))
+                .hasMessageContaining("s3.json")
+                .hasMessageNotContaining("wJalrXUtnFEMI")
+                .hasNoCause();
+    }
+
+    @Test
+    @Timeout(60)
+    void usesNoProxyAndFollowsNoRedirect() throws IOException {
+        List<String> requestPaths = new CopyOnWriteArrayList<>();
+        List<URI> proxySelections = new CopyOnWriteArrayList<>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            requestPaths.add(exchange.getRequestURI().getPath());
+            exchange.getResponseHeaders().set("Location", "/redirected");
+            exchange.sendResponseHeaders(307, -1);
+            exchange.close();
+        });
+        server.start();
+        int port = server.getAddress().getPort();
+        ProxySelector original = ProxySelector.getDefault();
+        ProxySelector.setDefault(new ProxySelector() {
+            @Override
+            public List<Proxy> select(URI uri) {
+                proxySelections.add(uri);
+                return List.of(Proxy.NO_PROXY);
+            }
+
+            @Override
+            public void connectFailed(URI uri, SocketAddress address, IOException cause) {}
+        });
+        try {
+            writeCredentials("secret");
+            MirroredStore store =
+                    openStores(formatStores("http://127.0.0.1:" + port)).store();
+
+            assertThatThrownBy(() -> store.listCopies(KEY)).hasMessageContaining("307");
+        } finally {
+            ProxySelector.setDefault(original);
+            server.stop(0);
+        }
+        assertThat(requestPaths).isNotEmpty().allMatch(path -> path.startsWith("/history/north-"));
+        assertThat(proxySelections).noneMatch(uri -> uri.getPort() == port);
+    }
+
+    private static String formatStores(String endpoint) {
+        return """
+                {"endpoint": "%s", "region": "local", "bucket": "history", "credentials_file": "s3.json"},
+                {"directory": "mount"}""".formatted(endpoint);
     }
 
     private OffloadSettings openStores(String stores) throws IOException {

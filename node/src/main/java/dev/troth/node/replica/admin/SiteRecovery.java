@@ -14,8 +14,6 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReceptionReport;
-import dev.troth.proto.Retirement;
-import dev.troth.proto.RetirementState;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import java.util.List;
@@ -77,13 +75,9 @@ public record SiteRecovery(
             }
         }
         // Lost blocks can still have sent an outcome to a peer that is only RETIRING.
-        List<String> retiredIds = peers.listRetirements().stream()
-                .filter(retirement -> retirement.getState() == RetirementState.RETIREMENT_STATE_RETIRED)
-                .map(Retirement::getId)
-                .toList();
         return inbox.getFederation().getOrganizationsList().stream()
                 .map(Organization::getId)
-                .filter(id -> inbox.hasPeer(id) && !retiredIds.contains(id))
+                .filter(id -> inbox.hasPeer(id) && !peers.isFullyRetired(id))
                 .toList();
     }
 

@@ -25,11 +25,14 @@ import dev.troth.protocol.ApiException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +66,9 @@ public final class SegmentOffloader {
             String organizationId,
             String replicaId,
             BooleanSupplier isLeader,
-            LongSupplier checkpointHeight) {}
+            LongSupplier checkpointHeight,
+            Predicate<String> isRetiredPeer,
+            Supplier<List<Long>> disputedHeights) {}
 
     private interface Step {
         void run() throws VerificationException;
@@ -156,7 +161,14 @@ public final class SegmentOffloader {
         Long retryTimeNanos = retryTimesNanos.get(firstHeight);
         return (endTimeMillis != null && isRecent(endTimeMillis))
                 || (retryTimeNanos != null && environment.getMonotonicNanos() - retryTimeNanos < 0)
+                || isDisputed()
                 || !isAcknowledged(unacknowledgedSegments.getOrDefault(firstHeight, Map.of()));
+    }
+
+    /** A start compares a disputed block with the stored evidence, and must not depend on a store. */
+    private boolean isDisputed() {
+        return owner.disputedHeights().get().stream()
+                .anyMatch(height -> height >= firstHeight && height <= getLastHeight());
     }
 
     private void inspectSegment() throws VerificationException {
@@ -268,12 +280,16 @@ public final class SegmentOffloader {
         selectNextSegment();
     }
 
-    /** A receiver can ask again for any message that it has not acknowledged, and must not depend on a store for it. */
+    /**
+     * A receiver can ask again for any message that it has not acknowledged, and must not depend on a store for it. A retired
+     * one never acknowledges again.
+     */
     private boolean isAcknowledged(Map<String, Long> endSequences) {
         InboxState inbox = getChainState().getInboxState();
         return endSequences.entrySet().stream()
                 .filter(end -> !end.getKey().equals(owner.organizationId()) && inbox.hasPeer(end.getKey()))
-                .allMatch(end -> inbox.getAcknowledgedCount(end.getKey()) >= end.getValue());
+                .allMatch(end -> inbox.getAcknowledgedCount(end.getKey()) >= end.getValue()
+                        || owner.isRetiredPeer().test(end.getKey()));
     }
 
     private boolean isRecent(long timeMillis) {

@@ -1,5 +1,6 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,9 +9,12 @@ import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.store.MirroredStore;
 import dev.troth.ledger.store.ObjectStore;
 import dev.troth.node.runtime.OffloadSettings;
+import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The participant has small segments, a settled round in the first, and two history stores that are not yet configured. */
@@ -75,6 +79,21 @@ abstract class OffloadScenario extends ArchiveDamageScenario {
             assertThat(listFiles(replica, ".manifest")).isEmpty();
             assertThat(listFiles(replica, ".log")).contains(SEGMENT_NAME);
         });
+    }
+
+    SimulatedReplica restartFollower(Consumer<SimulatedMachine> change) {
+        SimulatedReplica follower = findFollower();
+        Runnable restart = follower.beginOutage(SimulatedMachine::crash);
+        change.accept(follower.getMachine());
+        restart.run();
+        return follower;
+    }
+
+    ArchiveStatus scrubArchive(SimulatedReplica replica) {
+        call(replica, service -> service.scrubArchive(ADMIN, ScrubArchiveRequest.getDefaultInstance()));
+        simulation.runFor(ofSeconds(2));
+        var request = ScrubArchiveRequest.newBuilder().setMaxAgeMillis(60_000).build();
+        return call(replica, service -> service.scrubArchive(ADMIN, request)).getArchive();
     }
 
     static List<String> listFiles(SimulatedReplica replica, String suffix) {

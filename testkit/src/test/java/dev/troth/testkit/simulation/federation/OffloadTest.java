@@ -9,19 +9,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
+import dev.troth.node.api.TrothService;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Pledge;
-import dev.troth.proto.ScrubArchiveRequest;
-import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.Round;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Full segments move to two stores, and clearing never depends on those. */
@@ -117,6 +125,62 @@ class OffloadTest extends OffloadScenario {
     }
 
     @Test
+    void offloadsTheMessagesOfARetiredPeerAndStillServesThem() {
+        call(home.findLeader(), openRound("late", 1, Duration.ofMinutes(10)));
+        simulation.runFor(ofMillis(500));
+        disconnectOrganizations();
+        var _ = send(participant.findLeader(), submit("org-1:late", "unacknowledged", "org-2:plant"));
+        simulation.runFor(ofMillis(500));
+        long height = participant.getCertifiedHeight();
+        var request = RetireOrganizationRequest.newBuilder()
+                .setId(home.getId())
+                .setReason("lost")
+                .setForce(true)
+                .build();
+        call(participant.findLeader(), service -> service.retireOrganization(ADMIN, request));
+        appendSegments(4);
+        configureStores();
+
+        waitUntilOffloaded();
+
+        assertThat(getReplica(0).getHistory().isOffloaded(height)).isTrue();
+        simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
+        simulation.runUntil(
+                "the retired peer has read the end of its stream",
+                () -> home.getReplicas().getFirst().getStatus().getRetirementsCount() == 1,
+                ofSeconds(60));
+    }
+
+    @Test
+    void restartsWithoutAStoreAfterAResolvedConflict() {
+        SimulatedReplica replica = getReplica(0);
+        long disputedHeight = BLOCKS_PER_SEGMENT + 2;
+        PeerStatus evidence = PeerStatus.newBuilder()
+                .setOrganizationId(home.getId())
+                .addConflicts(ConflictEvidence.newBuilder()
+                        .setFirst(replica.getHistory().readBlock(disputedHeight).getCertificate())
+                        .setSecond(replica.getHistory().readBlock(2).getCertificate())
+                        .setDescription("the archive lacked this block"))
+                .build();
+        Disk disk = replica.getMachine().getStorage().openDisk("evidence");
+        try (DiskFile file = disk.open("resolved.conflict")) {
+            file.write(0, evidence.toByteString().asReadOnlyByteBuffer());
+            file.sync();
+        }
+        disk.syncDirectory();
+        configureStores();
+        simulation.runFor(ofSeconds(35));
+        firstStore.isDown = true;
+        secondStore.isDown = true;
+
+        restartReplicas();
+
+        assertThat(replica.getHistory().isOffloaded(disputedHeight)).isFalse();
+        assertThat(replica.getHistory().isOffloaded(disputedHeight + BLOCKS_PER_SEGMENT))
+                .isTrue();
+    }
+
+    @Test
     void restartsAndClearsWithoutCallingAStoreThatIsDown() {
         rotateKeys();
         appendSegments(3);
@@ -177,6 +241,59 @@ class OffloadTest extends OffloadScenario {
         assertThat(recentRetry).isCompleted();
         assertThat(oldRetry).isNotDone();
         assertThat(await(oldRetry).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void readsACurrentRoundWhileManyOldReadsWaitForAStore() {
+        configureStores();
+        waitUntilOffloaded();
+        call(home.findLeader(), openRound("new", 1, ofSeconds(20)));
+        simulation.runFor(ofMillis(500));
+        SimulatedReplica replica = getReplica(0);
+        replica.getHistory().selectExecutor(2, Runnable::run);
+        replica.getMachine().stallThreads(name -> name.startsWith("history-"), ofSeconds(10));
+        // Reads with different limits share no snapshot. 1,000 snapshots fill a queue, as 25 of large rounds do.
+        var oldReads = IntStream.rangeClosed(1, 1_000)
+                .mapToObj(limit -> send(replica, getRound(ROUND_ID, limit)))
+                .toList();
+        simulation.runFor(ofSeconds(2));
+
+        var currentRead = send(replica, getRound("org-1:new", 1));
+        simulation.runFor(ofSeconds(1));
+
+        assertThat(currentRead).isCompleted();
+        assertThat(oldReads).noneMatch(CompletableFuture::isDone);
+        assertThat(oldReads).allMatch(read -> await(read).hasReceipt());
+    }
+
+    @Test
+    void scrubReplacesACopyWhoseReadsFail() {
+        configureStores();
+        waitUntilOffloaded();
+        secondStore.objects.keySet().stream()
+                .filter(key -> key.startsWith("org-2/0000000000000000001/"))
+                .forEach(secondStore.unreadableKeys::add);
+
+        ArchiveStatus status = scrubArchive(getReplica(0));
+
+        assertThat(status.getScrubComplete()).isTrue();
+        assertThat(secondStore.unreadableKeys).isEmpty();
+    }
+
+    @Test
+    void scrubReportsNoLossWhileTheOnlyIntactCopyIsUnreachable() {
+        configureStores();
+        waitUntilOffloaded();
+        firstStore.objects.keySet().removeIf(key -> !key.endsWith("manifest"));
+        secondStore.callListener = () -> secondStore.unreadableKeys.addAll(secondStore.objects.keySet().stream()
+                .filter(key -> !key.endsWith("manifest"))
+                .toList());
+
+        ArchiveStatus status = scrubArchive(getReplica(0));
+
+        assertThat(status.getScrubComplete()).isFalse();
+        assertThat(status.getDamagedBlockCount()).isZero();
+        assertThat(status.getStoreError()).isEqualTo("store=second: Input/output error");
     }
 
     @Test
@@ -296,18 +413,9 @@ class OffloadTest extends OffloadScenario {
         assertArchivesAreComplete();
     }
 
-    private SimulatedReplica restartFollower(Consumer<SimulatedMachine> change) {
-        SimulatedReplica follower = findFollower();
-        Runnable restart = follower.beginOutage(SimulatedMachine::crash);
-        change.accept(follower.getMachine());
-        restart.run();
-        return follower;
-    }
-
-    private ArchiveStatus scrubArchive(SimulatedReplica replica) {
-        call(replica, service -> service.scrubArchive(ADMIN, ScrubArchiveRequest.getDefaultInstance()));
-        simulation.runFor(ofSeconds(2));
-        var request = ScrubArchiveRequest.newBuilder().setMaxAgeMillis(60_000).build();
-        return call(replica, service -> service.scrubArchive(ADMIN, request)).getArchive();
+    private static Function<TrothService, CompletableFuture<Round>> getRound(String roundId, int limit) {
+        var request =
+                GetRoundRequest.newBuilder().setRoundId(roundId).setLimit(limit).build();
+        return service -> service.getRound(ADMIN, request);
     }
 }
