@@ -240,7 +240,7 @@ public final class BatteryAgent {
         private void enqueuePledge(Attempt attempt) {
             String homeId = Identifiers.getOrganizationId(attempt.round().getId());
             Queue<Attempt> attempts =
-                    attemptsByHome.computeIfAbsent(homeId, _ -> new PriorityBlockingQueue<>(1, Attempt.ORDER));
+                    attemptsByHome.computeIfAbsent(homeId, key -> new PriorityBlockingQueue<>(1, Attempt.ORDER));
             attempts.add(attempt);
             getExecutor(homeId).execute(() -> runAttempt(attempts.remove()));
         }
@@ -254,7 +254,7 @@ public final class BatteryAgent {
 
         private Executor getExecutor(String homeId) {
             return executorsByHome.computeIfAbsent(
-                    homeId, _ -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
+                    homeId, key -> Executors.newFixedThreadPool(MAX_REQUESTS_PER_HOME, Thread.ofVirtual().factory()));
         }
 
         private String deriveName(RoundUpdate round, int revision) {

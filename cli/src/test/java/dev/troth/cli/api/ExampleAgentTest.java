@@ -299,6 +299,8 @@ class ExampleAgentTest {
                         ? List.of(PythonClientTest.findInterpreter(), "-B", "../examples/python/battery_agent.py")
                         : List.of(
                                 System.getProperty("java.home") + "/bin/java",
+                                // The oldest Java release that the SDK supports.
+                                "--source=21",
                                 "-cp",
                                 System.getProperty("java.class.path"),
                                 "../examples/java/BatteryAgent.java"));
