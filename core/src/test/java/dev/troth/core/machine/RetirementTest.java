@@ -17,6 +17,7 @@ import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_RETIRED;
 import static dev.troth.proto.Disposition.DISPOSITION_ABANDONED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
@@ -27,6 +28,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABANDONED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_CLOSE;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_PARTLY_ABANDONED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,6 +132,36 @@ class RetirementTest extends Scenario {
         assertThat(getRound(ROUND).hasRemainingKw()).isFalse();
         assertThat(getPledge("east:dependent").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
         assertThat(getRound("east", ROUND).getHomeUnreachable()).isTrue();
+    }
+
+    @Test
+    void warnsOfAnUnacknowledgedEffectOfARetiredParticipantInASettledRound() {
+        settleWithDependentAcknowledged();
+        federation.isolate("west", FOREVER);
+
+        retireOrganization("home", "west");
+        federation.runFor(120_000);
+
+        assertThat(federation.getOrganization("east").warnings)
+                .extracting(EffectWarning::getReason)
+                .containsExactly(WARNING_REASON_CONDITION_AT_RISK);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void tellsNobodyIfARetiredParticipantDeclinesAnAcknowledgedEffect() {
+        settleWithDependentAcknowledged();
+        federation.execute("west", AGENT, createResponse("west:base", EFFECT_RESPONSE_ACKNOWLEDGED));
+        federation.runFor(10_000);
+        retireOrganization("home", "west");
+
+        federation.execute("west", AGENT, createResponse("west:base", EFFECT_RESPONSE_DECLINED));
+        federation.runFor(120_000);
+
+        assertThat(getPledge("west:base").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_DECLINED);
+        assertThat(getRound(ROUND).getAssuredKw()).isEqualTo(60);
+        assertThat(federation.getOrganization("east").notices).isEmpty();
+        assertThat(federation.getOrganization("east").warnings).isEmpty();
     }
 
     @Test
@@ -249,8 +281,7 @@ class RetirementTest extends Scenario {
 
     /** West is cut off for a minute from the instant of the decision. */
     private void finalizeWithoutReachingWest() {
-        submitAccepted(ROUND, "base", createFirm("west:plant", 30));
-        submitAccepted(ROUND, "dependent", createFirm("east:plant", 30).setCondition(requirePledge("west:base")));
+        submitDependentPledges();
         federation.runUntil(DEADLINE - 1);
         while (getRound(ROUND).getStatus() != ROUND_STATUS_FINALIZED) {
             federation.runFor(1);
@@ -259,6 +290,18 @@ class RetirementTest extends Scenario {
         federation.runFor(REPLY_MILLIS);
         assertThat(listEffects("east")).hasSize(1);
         assertThat(listEffects("west")).isEmpty();
+    }
+
+    private void settleWithDependentAcknowledged() {
+        submitDependentPledges();
+        federation.runUntil(DEADLINE + 3_000);
+        federation.execute("east", AGENT, createResponse("east:dependent", EFFECT_RESPONSE_ACKNOWLEDGED));
+        assertThat(getRound(ROUND).getSettled()).isTrue();
+    }
+
+    private void submitDependentPledges() {
+        submitAccepted(ROUND, "base", createFirm("west:plant", 30));
+        submitAccepted(ROUND, "dependent", createFirm("east:plant", 30).setCondition(requirePledge("west:base")));
     }
 
     private Retirement retireOrganization(String organizationId, String retiredId) {

@@ -18,12 +18,17 @@ import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.Role;
+import dev.troth.proto.Round;
 import dev.troth.proto.RoundRow;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.StateQuery;
 import dev.troth.proto.StateTraffic;
 import dev.troth.proto.Token;
@@ -98,6 +103,38 @@ class StateTransferTest extends ArchiveDamageScenario {
                 .containsExactly(EFFECT_ID, "org-2:new");
         assertCopyIsMissing();
         assertCopyCompletes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonsARoundBeforeOrDuringTheCopy(boolean retiresDuringCopy) {
+        call(home.findLeader(), openRound("lost", 1, ofSeconds(500)));
+        simulation.runFor(ofSeconds(2));
+        call(sources.getFirst(), submit("org-1:lost", "held", "org-2:plant"));
+        if (retiresDuringCopy) {
+            installWithoutHistory();
+        }
+        var retirement = RetireOrganizationRequest.newBuilder()
+                .setId(home.getId())
+                .setReason("lost")
+                .setForce(true)
+                .build();
+        call(sources.getFirst(), service -> service.retireOrganization(ADMIN, retirement));
+        appendCheckpoint();
+        appendCheckpoint();
+        if (!retiresDuringCopy) {
+            installWithoutHistory();
+        }
+
+        assertThat(receiver.getStatus().getRetirementsList())
+                .extracting(Retirement::getId)
+                .containsExactly(home.getId());
+        assertThat(receiver.getStatus().getPeersList()).isEmpty();
+        assertCopyCompletes();
+        var request = GetRoundRequest.newBuilder().setRoundId("org-1:lost").build();
+        Round round = call(receiver, service -> service.getRound(ADMIN, request));
+        assertThat(round.getStatus()).isEqualTo(RoundStatus.ROUND_STATUS_ABANDONED);
+        assertThat(round.hasReceipt()).isTrue();
     }
 
     @Test
