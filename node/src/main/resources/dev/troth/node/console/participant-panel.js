@@ -38,7 +38,8 @@ export function renderParticipantPanel(session, round, index) {
     );
   }
   const appliedCount = round.applied_by?.length ?? 0;
-  const participantCount = new Set([...(round.applied_by ?? []), ...(round.waiting_for ?? [])]).size;
+  const participantCount = new Set([round.applied_by, round.waiting_for, round.retired_participants].flatMap((ids) => ids ?? []))
+    .size;
   const controls = isDecided(round) && `${appliedCount} of ${participantCount} have confirmed the outcome`;
   return renderPanel(
     { id: 'participants', title: 'Organizations', controls },
@@ -54,6 +55,9 @@ export function renderParticipantPanel(session, round, index) {
 }
 
 function renderProgress(round, organizationId) {
+  if (round.retired_participants?.includes(organizationId)) {
+    return renderBadge('critical', round.applied_by?.includes(organizationId) ? 'Applied; retired' : 'Retired');
+  }
   const isAwaited = round.waiting_for?.includes(organizationId);
   if (round.applied_by?.includes(organizationId)) {
     return isAwaited ? renderBadge('warning', 'Applied; answer outstanding') : renderBadge('good', 'Applied');
