@@ -124,6 +124,7 @@ public final class Replica implements ReplicaService {
     private final ArchivedHistory history;
     private final CheckpointWriter checkpoints;
     private final PeerStreams peers;
+    private final BlockSigner signer;
     private final Certifier certifier;
     private final CertificateFetcher certificates;
     private final RulesActivator activator;
@@ -181,7 +182,7 @@ public final class Replica implements ReplicaService {
                 repair,
                 executor.getLoadedChainState(),
                 log::setArchivedHeight);
-        BlockSigner signer = new BlockSigner(replicaId, config.signingKeys());
+        signer = new BlockSigner(replicaId, config.signingKeys());
         rebuilder = new BlockRebuilder(
                 environment,
                 history,
@@ -726,6 +727,11 @@ public final class Replica implements ReplicaService {
                     ? null
                     : GroupMessages.parse(Block.parser(), config.replicaId(), archived.getBlock());
             return block == null ? 0 : block.getLeaderTerm();
+        }
+
+        @Override
+        public boolean hasSigningKey(KeySet keySet) {
+            return signer.canSign(keySet.getMembersList());
         }
 
         @Override

@@ -1,5 +1,8 @@
 package dev.troth.node.replication;
 
+import dev.troth.ledger.key.KeySets;
+import dev.troth.node.group.GroupMesh;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +38,7 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
 
     /** Returns why the group cannot continue from this replica's history, whatever its peers have seen, or null if it can. */
     @Nullable
-    String findSiteRefusal() {
+    String findSiteRefusal(boolean lacksSigningKey) {
         if (recovery.isBounded()) {
             return "it already takes part in its group. If the group has lost its majority, restart this replica first";
         }
@@ -59,9 +62,31 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
                 return entry.getKey() + " has a more recent log. Run the command for that replica";
             }
         }
+        String keyRefusal = findKeyRefusal(lacksSigningKey);
+        if (keyRefusal != null) {
+            return keyRefusal;
+        }
         return recovery.hasLogWithCertifiedBlocks()
                 ? findUncomparedArchiveRefusal(ownState)
                 : findArchiveRefusal(/* acceptsDataLoss= */ true);
+    }
+
+    /** Without a majority of the signing keys, the group would commit blocks that it cannot certify. */
+    private @Nullable String findKeyRefusal(boolean lacksSigningKey) {
+        KeySet keySet = recovery.getLatestKeySet();
+        Map<String, RaftReplicaState> states = recovery.getStates();
+        List<String> keylessIds = GroupMesh.getMemberIds(keySet).stream()
+                .filter(id -> id.equals(replicaId)
+                        ? lacksSigningKey
+                        : states.getOrDefault(id, RaftReplicaState.getDefaultInstance())
+                                .getLacksSigningKey())
+                .toList();
+        return keySet.getMembersCount() - keylessIds.size() >= KeySets.getQuorum(keySet)
+                ? null
+                : "replicas " + String.join(", ", keylessIds) + " lack their signing keys of key epoch "
+                        + keySet.getEpoch()
+                        + ", so no block could be certified. Restore key backups from after their last `rotate-key`."
+                        + " If none exist, the other organizations must run `troth organization retire`";
     }
 
     /** The end of a log can be uncommitted, and then differ from the certified blocks that a restored backup has at those heights. */

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A replica from the moment its disk is read: it runs the recovery handshake, and then a {@link RaftParticipant}. */
@@ -38,6 +39,7 @@ final class GroupMember {
     private final GroupMesh mesh;
     private final String replicaId;
     private final KeySet initialKeySet;
+    private final Predicate<KeySet> signingKeyCheck;
     private final RestoredLog restored = new RestoredLog();
     private final LocalLog local;
     private final Recovery recovery;
@@ -76,7 +78,9 @@ final class GroupMember {
             CommittedBlocks blocks,
             MembershipStore membership,
             long certifiedHeight,
-            LongFunction<@Nullable ByteString> archiveReader) {
+            LongFunction<@Nullable ByteString> archiveReader,
+            Predicate<KeySet> signingKeyCheck) {
+        this.signingKeyCheck = signingKeyCheck;
         this.environment = environment;
         this.executor = executor;
         this.mesh = mesh;
@@ -200,7 +204,7 @@ final class GroupMember {
     /** Returns why {@link #recoverSite} would be unsafe, or null. {@code unarchivedHeaders} has each peer's last header, unless the archive has it. */
     @Nullable
     String findSiteRefusal(Map<String, BlockHeader> unarchivedHeaders) {
-        String refusal = declarationRules.findSiteRefusal();
+        String refusal = declarationRules.findSiteRefusal(lacksSigningKey());
         if (refusal != null) {
             return refusal;
         }
@@ -322,7 +326,9 @@ final class GroupMember {
         }
         // The requester will wait for the reported position, so it must not be one that a power loss takes back.
         local.store().flush();
-        RaftReplicaState.Builder state = describeState().setRecovered(recovery.isRecovered());
+        RaftReplicaState.Builder state = describeState()
+                .setRecovered(recovery.isRecovered())
+                .setLacksSigningKey(!recovery.isRecovered() && lacksSigningKey());
         if (authorizedIncarnations != null && !recovery.isRecovered()) {
             long authorized = authorizedIncarnations.computeIfAbsent(senderId, _ -> request.getNonce());
             state.setFirstStartAuthorized(authorized == request.getNonce());
@@ -334,6 +340,10 @@ final class GroupMember {
                 senderId,
                 GroupChannel.RECOVERY,
                 request.toBuilder().setState(state).build().toByteString());
+    }
+
+    private boolean lacksSigningKey() {
+        return !signingKeyCheck.test(recovery.getLatestKeySet());
     }
 
     private RaftReplicaState.Builder describeState() {

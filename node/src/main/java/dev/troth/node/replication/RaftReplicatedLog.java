@@ -96,7 +96,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     blocks,
                     membership,
                     certifiedHeight,
-                    logListener::readArchivedBlock);
+                    logListener::readArchivedBlock,
+                    logListener::hasSigningKey);
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRounds();

@@ -219,6 +219,10 @@ final class Recovery {
         return Collections.max(getStates().values(), Comparator.comparing(LogPosition::of));
     }
 
+    KeySet getLatestKeySet() {
+        return latestKeySet;
+    }
+
     long getCertifiedHeight() {
         return getStates().values().stream()
                 .mapToLong(RaftReplicaState::getCertifiedHeight)

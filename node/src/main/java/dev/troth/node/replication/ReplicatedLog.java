@@ -125,6 +125,11 @@ public interface ReplicatedLog {
             return 0;
         }
 
+        /** Returns whether {@code keySet} lists this replica with a key that it has. */
+        default boolean hasSigningKey(KeySet keySet) {
+            return true;
+        }
+
         /** Every block up to {@code height} is committed. Heights ascend, and may skip. */
         void onCommitted(long height);
 

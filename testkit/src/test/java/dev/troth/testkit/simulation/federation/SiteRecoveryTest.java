@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.DeclareDiskIntactRequest;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -343,6 +345,56 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                     .hasSize(2);
             assertRefused(replica, listEffects(effectCursor), ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
         }
+    }
+
+    @Test
+    void refusesUntilAMajorityHasItsCurrentSigningKeys() {
+        KeySet.Builder next = participant.getKeySet().toBuilder();
+        for (Member.Builder member : next.getMembersBuilderList()) {
+            if (!member.getId().equals(survivor.getId())) {
+                member.setPublicKey(participant.generateKey(member.getId()).getPublicKey());
+                KeySet keySet = next.setEpoch(next.getEpoch() + 1).build();
+                call(survivor, service -> service.changeKeySet(ADMIN, keySet));
+                simulation.runFor(ofSeconds(5));
+            }
+        }
+        losePair();
+        SigningKey rotatedKey = participant.getKeys(pair.getFirst().getId()).removeLast();
+        participant.getKeys(pair.getLast().getId()).removeLast();
+        restorePair();
+        assertRefusal(survivor, "lack their signing keys of key epoch 2");
+
+        participant.getKeys(pair.getFirst().getId()).add(rotatedKey);
+        simulation.runFor(ofSeconds(1));
+        await(recoverSite(survivor));
+
+        simulation.runUntil("the survivor is ready", () -> survivor.getStatus().getReady(), ofSeconds(60));
+        simulation.runFor(ofSeconds(5));
+        assertThat(call(survivor, submit("after")).hasReceipt()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 20, 45, 70, 150, 400, 1_000})
+    void completesARecoveryThatAPowerLossInterrupts(int delayMillis) {
+        losePair();
+        restorePair();
+        long term = survivor.getStatus().getTerm();
+        var _ = recoverSite(survivor);
+        simulation.runUntil(
+                "the declaration takes effect", () -> survivor.getStatus().getTerm() > term, ofSeconds(30));
+        simulation.runFor(ofMillis(delayMillis));
+
+        Stream.concat(Stream.of(survivor), restored.stream())
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList()
+                .forEach(Runnable::run);
+        simulation.runFor(ofSeconds(15));
+        if (!survivor.getStatus().getReady()) {
+            await(recoverSite(survivor));
+        }
+
+        assertThatPledgesClear();
+        assertThat(readLogText()).contains("recover-site --accept-data-loss");
     }
 
     /** Passes only while nothing fences a pair that has never stopped. */
