@@ -4,6 +4,7 @@ import static dev.troth.proto.EffectState.EFFECT_STATE_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
 
 import com.google.protobuf.ByteString;
+import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.BundleExporter;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
@@ -18,7 +19,12 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundExplanation;
 import dev.troth.protocol.Identifiers;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Exports a round from a replica's archive, as a regulator would, and verifies it with the federation file alone. */
 record BundleCheck(RunContext context, Federation federation, BlockMonitor monitor) {
@@ -33,7 +39,7 @@ record BundleCheck(RunContext context, Federation federation, BlockMonitor monit
             if (!round.isSettled() || !round.events().getLast().event().equals(lastEvent)) {
                 throw context.createFailure("the bundle of " + lastEvent.getActorId() + " lacks the end of its log");
             }
-            checkExplanation(RoundExplainer.explain(round), listRetiredOwners(round));
+            checkExplanation(RoundExplainer.explain(round), findUnreportedPledgeIds(round));
         } catch (IOException | VerificationException e) {
             throw context.createFailure(
                     "the bundle of " + lastEvent.getActorId() + " from " + replica + " is invalid", e);
@@ -41,24 +47,53 @@ record BundleCheck(RunContext context, Federation federation, BlockMonitor monit
         context.incrementCounter("verified_bundle");
     }
 
-    private static List<String> listRetiredOwners(VerifiedRound round) {
-        return round.events().stream()
-                .map(certified -> certified.event().getRound())
-                .filter(RoundEvent::hasParticipantRetired)
-                .map(event -> event.getParticipantRetired().getOrganizationId())
-                .toList();
+    /** Returns the pledges of retired owners, apart from those whose effect the owner had certified to be issued or not. */
+    private static Set<String> findUnreportedPledgeIds(VerifiedRound round) {
+        List<String> pledgeIds = new ArrayList<>();
+        Set<String> retiredOwnerIds = new HashSet<>();
+        Set<Integer> deferredNumbers = new HashSet<>();
+        Set<Integer> reportedNumbers = new HashSet<>();
+        for (VerifiedRound.CertifiedEvent certified : round.events()) {
+            RoundEvent event = certified.event().getRound();
+            switch (event.getKindCase()) {
+                case OFFER_ANSWERED -> {
+                    if (!event.getOfferAnswered().hasRefusal()) {
+                        pledgeIds.add(Identifiers.join(
+                                certified.causeHeader().getOrganizationId(),
+                                event.getOfferAnswered().getOffer().getName()));
+                    }
+                }
+                case DECIDED ->
+                    PledgeOutcome.listAll(event.getDecided().getDispositions()).stream()
+                            .filter(outcome -> outcome.detail().getDeferred())
+                            .forEach(outcome -> deferredNumbers.add(outcome.number()));
+                case APPLIED ->
+                    event.getApplied().getCommittedList().stream()
+                            .filter(number -> !deferredNumbers.contains(number))
+                            .forEach(reportedNumbers::add);
+                case ACTIVATION_APPLIED ->
+                    reportedNumbers.addAll(event.getActivationApplied().getNumbersList());
+                case PARTICIPANT_RETIRED ->
+                    retiredOwnerIds.add(event.getParticipantRetired().getOrganizationId());
+                default -> {}
+            }
+        }
+        return IntStream.range(0, pledgeIds.size())
+                .filter(index -> !reportedNumbers.contains(index + 1))
+                .mapToObj(pledgeIds::get)
+                .filter(id -> retiredOwnerIds.contains(Identifiers.getOrganizationId(id)))
+                .collect(Collectors.toSet());
     }
 
     /**
      * An effect's state may be unknown only in a round before rules version 4, which has no {@code assured_kw}, or if the
-     * home stopped reading its owner's messages.
+     * home retired its owner before that had reported it.
      */
-    private void checkExplanation(RoundExplanation explanation, List<String> retiredOwnerIds) {
+    private void checkExplanation(RoundExplanation explanation, Set<String> unreportedPledgeIds) {
         for (PledgeExplanation pledge : explanation.getPledgesList()) {
             EffectState state = pledge.getEffectState();
             if (state == EFFECT_STATE_UNKNOWN
-                    ? explanation.hasAssuredKw()
-                            && !retiredOwnerIds.contains(Identifiers.getOrganizationId(pledge.getId()))
+                    ? explanation.hasAssuredKw() && !unreportedPledgeIds.contains(pledge.getId())
                     : (state == EFFECT_STATE_ISSUED) != monitor.isIssued(pledge.getId())) {
                 throw context.createFailure("the explanation of " + explanation.getRoundId() + " wrongly gives "
                         + pledge.getId() + " " + state);
