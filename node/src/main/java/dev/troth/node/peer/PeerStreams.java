@@ -235,9 +235,16 @@ public final class PeerStreams implements Projection {
      */
     public CompletableFuture<SortedMap<String, ReceptionReport>> surveyPeers(List<String> peerIds) {
         surveyCount.incrementAndGet();
-        return new PeerSurvey(context, sendExecutor, peerIds)
+        return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.UNREACHABLE)
                 .start()
                 .whenComplete((_, _) -> surveyCount.decrementAndGet());
+    }
+
+    /** As {@link #surveyPeers}, for every known peer. It takes any report, and does not affect the other replicas. */
+    public CompletableFuture<SortedMap<String, ReceptionReport>> collectReceptionReports() {
+        List<String> peerIds =
+                getPeerStatuses().stream().map(PeerStatus::getOrganizationId).toList();
+        return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.ANY_REPORT).start();
     }
 
     /** Returns false only if the leader has had no working route from that organization for some seconds. */

@@ -16,26 +16,42 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks every replica of some peers what they have received from this organization, until each peer has reported that it has no
- * working route to it, or the attempts are used up. Runs on the sending executor.
+ * Asks every replica of some peers what they have received from this organization, until each peer's report meets the goal, or
+ * the attempts are used up. Runs on the sending executor.
  */
 final class PeerSurvey {
     private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(500);
-    /** 10 s. A peer needs 3 s to find this organization unreachable. */
-    private static final int MAX_ATTEMPT_COUNT = 20;
-
     private static final long MAX_PENDING_BYTES = 1 << 20;
+
+    enum Goal {
+        /** Within 3 s. */
+        ANY_REPORT(6),
+        /** Within 10 s. A peer needs 3 s to find this organization unreachable. */
+        UNREACHABLE(20);
+
+        private final int maxAttemptCount;
+
+        Goal(int maxAttemptCount) {
+            this.maxAttemptCount = maxAttemptCount;
+        }
+
+        boolean isMetBy(ReceptionReport report) {
+            return this == ANY_REPORT || report.getReachability() == Reachability.REACHABILITY_UNREACHABLE;
+        }
+    }
 
     private record Target(String peerId, Member member) {}
 
     private final PeerContext context;
     private final SerialExecutor executor;
     private final List<String> peerIds;
+    private final Goal goal;
     private final Map<Target, Connection> connections = new LinkedHashMap<>();
     private final SortedMap<String, ReceptionReport> reports = new TreeMap<>();
     private final CompletableFuture<SortedMap<String, ReceptionReport>> result = new CompletableFuture<>();
 
-    PeerSurvey(PeerContext context, SerialExecutor executor, List<String> peerIds) {
+    PeerSurvey(PeerContext context, SerialExecutor executor, List<String> peerIds, Goal goal) {
+        this.goal = goal;
         this.context = context;
         this.executor = executor;
         this.peerIds = peerIds;
@@ -48,10 +64,8 @@ final class PeerSurvey {
     }
 
     private void runAttempt(int attemptIndex) {
-        long unreachableCount = reports.values().stream()
-                .filter(report -> report.getReachability() == Reachability.REACHABILITY_UNREACHABLE)
-                .count();
-        if (unreachableCount == peerIds.size() || attemptIndex == MAX_ATTEMPT_COUNT) {
+        long finalCount = reports.values().stream().filter(goal::isMetBy).count();
+        if (finalCount == peerIds.size() || attemptIndex == goal.maxAttemptCount) {
             List.copyOf(connections.values()).forEach(Connection::close);
             result.complete(new TreeMap<>(reports));
             return;

@@ -36,6 +36,16 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
         return findArchiveRefusal(acceptsDataLoss);
     }
 
+    /** As {@link ReplicatedLog#getRemainingHeight}. */
+    long getRemainingHeight() {
+        return recovery.isRecovered() || recovery.hasKeptOwnDisk()
+                ? 0
+                : recovery.getStates().values().stream()
+                        .mapToLong(state -> Math.max(state.getLastLogHeight(), state.getCertifiedHeight()))
+                        .max()
+                        .orElseThrow();
+    }
+
     /** Returns why the group cannot continue from this replica's history, whatever its peers have seen, or null if it can. */
     @Nullable
     String findSiteRefusal(boolean lacksSigningKey) {

@@ -158,6 +158,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Long> getRemainingHeight() {
+        return CompletableFuture.supplyAsync(
+                () -> Objects.requireNonNull(member).getDeclarationRules().getRemainingHeight(), executor);
+    }
+
+    @Override
     public CompletableFuture<Void> checkSiteRecovery() {
         return applyDeclaration(started -> started.findSiteRefusal(Map.of()), _ -> {});
     }

@@ -186,7 +186,7 @@ final class Recovery {
                     + String.join(", ", getDisklessIds(voterIds))
                     + " have lost their disks. Start every current member. If there is no other,"
                     + " `troth replica recover-site` for the survivor continues from its log, and may lose acknowledged data."
-                    + " Unlike `troth replica declare-disk-intact`, it first checks that no peer has seen more";
+                    + " Unlike `troth replica declare-disk-intact`, it needs every peer to confirm that it has seen no more";
         }
         String wait = minimumPosition == null
                 ? "waiting for replicas " + String.join(", ", silentIds) + " to report their logs"

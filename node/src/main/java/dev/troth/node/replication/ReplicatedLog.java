@@ -71,6 +71,9 @@ public interface ReplicatedLog {
     /** Fails as {@link #recoverSite} would for any peers, and changes nothing. */
     CompletableFuture<Void> checkSiteRecovery();
 
+    /** Returns the last height in any member's log or archive while this replica waits with a lost disk, and otherwise 0. */
+    CompletableFuture<Long> getRemainingHeight();
+
     /**
      * Makes all members continue from this replica's history, unless its log lacks a block of {@code unarchivedHeaders}: each peer's
      * last header that the archive lacks. Fails, or runs {@code beforeEffect}, as {@link #declareDiskIntact} does.

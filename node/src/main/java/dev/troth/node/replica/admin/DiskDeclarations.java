@@ -116,9 +116,11 @@ public final class DiskDeclarations {
         if (request.getRecoverSite()) {
             return siteRecovery.recoverSite(beforeEffect);
         }
-        return request.getWholeGroup()
-                ? log.declareGroupIntact(request.getAcceptDataLoss(), beforeEffect)
-                : log.declareDiskIntact(request.getAcceptDataLoss(), beforeEffect);
+        return siteRecovery
+                .checkDiskDeclaration()
+                .thenCompose(_ -> request.getWholeGroup()
+                        ? log.declareGroupIntact(request.getAcceptDataLoss(), beforeEffect)
+                        : log.declareDiskIntact(request.getAcceptDataLoss(), beforeEffect));
     }
 
     /** Call it periodically on the executor, while the replica is caught up. */

@@ -40,6 +40,31 @@ public record SiteRecovery(
         });
     }
 
+    /**
+     * Fails if this replica has lost its disk, and a peer has a block beyond every member that has answered. A silent peer
+     * prevents nothing, because one of release 0.3.0 never answers.
+     */
+    CompletableFuture<Void> checkDiskDeclaration() {
+        return log.getRemainingHeight()
+                .thenCompose(heightBeforeSurvey -> heightBeforeSurvey == 0
+                        ? CompletableFuture.allOf()
+                        : peers.collectReceptionReports()
+                                .thenCompose(reports -> log.getRemainingHeight()
+                                        .thenAccept(height -> requireNoLaterBlock(parseHeaders(reports), height))));
+    }
+
+    private static void requireNoLaterBlock(Map<String, BlockHeader> headers, long remainingHeight) {
+        headers.forEach((peerId, header) -> {
+            if (remainingHeight > 0 && header.getHeight() > remainingHeight) {
+                throw createRefusal(
+                        peerId + " has received a block at height=" + header.getHeight()
+                                + ", and the replicas that have answered end at height=" + remainingHeight
+                                + ", so this declaration would begin a second history. Start the other members, or restore a backup"
+                                + " that has this block. If none exists, the other organizations must run `troth organization retire`");
+            }
+        });
+    }
+
     /** A block that cannot be read fails with {@code UNAVAILABLE}, because it is no sign of another history. */
     private CompletableFuture<Map<String, BlockHeader>> removeArchivedHeaders(Map<String, BlockHeader> headers) {
         Map<String, BlockHeader> remaining = new ConcurrentSkipListMap<>(headers);
@@ -103,6 +128,10 @@ public record SiteRecovery(
                             + " organization, and its leader is directly reachable. If it never will, the other organizations must run"
                             + " `troth organization retire`");
         }
+        return parseHeaders(reports);
+    }
+
+    private static Map<String, BlockHeader> parseHeaders(Map<String, ReceptionReport> reports) {
         Map<String, BlockHeader> headers = new TreeMap<>();
         reports.forEach((peerId, report) -> {
             try {

@@ -114,6 +114,40 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void refusesToDeclareAnEmptyDiskIfThePeerHasABlockThatTheSurvivorLacks() {
+        sendPledgeWithoutSurvivor();
+        losePair();
+        restorePair();
+
+        for (SimulatedReplica replica : restored) {
+            assertThatThrownBy(() -> await(declare(replica, createRequest())))
+                    .hasMessageContaining("org-1 has received a block at height=" + getReceivedHeight());
+        }
+        simulation.runFor(ofSeconds(10));
+        assertThat(restored)
+                .allSatisfy(replica ->
+                        assertThat(replica.getStatus().getCommittedHeight()).isZero());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declaresEmptyDisksIfNoPeerReportsALaterBlock(boolean isPeerSilent) {
+        losePair();
+        restorePair();
+        if (isPeerSilent) {
+            network.isolate(home.getMachines());
+        }
+
+        restored.forEach(replica -> {
+            var _ = declare(replica, createRequest());
+        });
+        waitUntilRecovered();
+        network.heal();
+
+        assertThatPledgesClear();
+    }
+
+    @Test
     void refusesIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight() {
         appendUncommittedBlocksAtSurvivor();
         call(pair.getFirst(), submit("other-branch"));
