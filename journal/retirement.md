@@ -24,7 +24,19 @@ does not settle it, because the home may have told only its own plants.
 - The stream to a retired organization ends with `CLOSE`, on which that one retires the sender. Without it, a home that was wrongly retired
   never tells the dependents of an abandoned pledge (`CLOSE_NOT_SENT`).
 - Members retire at different times, and one may have the outcome that another lacks. The round is then half-executed. The one that
-  abandons tells the audience, whose effects get the warning `PARTLY_ABANDONED`. **This is open.**
+  abandons tells the audience, whose effects get the warning `PARTLY_ABANDONED`.
+
+## What stays open
+
+**A partly delivered outcome.** The home's loss half-executes the round, whether or not anybody retires it: this is the [lost last message](last-message-can-be-lost.md).
+A member without the outcome cannot issue its effects, because it sees the same if the round aborted. A member with it could cancel its own
+when it hears of an abandonment, but its plants may have started, and the home's plants hear nothing. Full dispositions in every `Outcome` would let members forward it.
+That shows every member's commitments to all, and still fails if only the home's own plants got it.
+
+**A decline after the retirement.** An acknowledged effect of a retired owner stands. If that owner still runs and declines it, the home no longer reads
+the report, so the dependents get no notice and no warning, and `assured_kw` stays. To the others this is a plant that fails without declining. The owner could tell the audience itself,
+but they retire it too. The home could withdraw its assurance at the retirement, which would warn in time, and wrongly whenever the plant delivers. That needs an index of the settled rounds
+whose windows have not ended, and is not built. For the same reason, a settled round declines no unacknowledged effect of a retired owner. Its warning stays instead.
 
 ## Testing
 
@@ -35,7 +47,8 @@ The seeded tests, the simulation and the model all retire an organization that k
 | Spin, `retired-home` and `retired-owner`: 116,901 and 205,515 states | No violation. Five planted bugs are caught |
 | 400 simulated seeds in both profiles, with the probe in each and a cross-log audit in half | No failure, with 2,098 abandoned pledges. Both planted bugs fail seed 5 |
 | Faults planted in the audit's input | It had no check for an abandonment without a retirement, or for one that released its hold. It has both now |
-| The simulation's check of explanations | It assumed that a settled round of version 4 knows whether each effect was issued. A home that has retired the owner cannot know |
+| The simulation's check of explanations | It assumed that a settled round of version 4 knows whether each effect was issued. A home that has retired the owner cannot know. The exception first covered every pledge of that owner, and now only those that it had not reported |
+| Processes: two organizations of 0.4.0 and two of 0.3.0. One retires a home of 0.3.0, which returns, finalizes its round, and is upgraded | No replica logged a refused message or a conflict, and the hold stayed consumed. The member of 0.3.0 got its effect and no warning, because its rules have none |
 | A participant's bundle | It can hold an outcome that arrived after the retirement and was ignored. Only the `Abandoned` message shows that |
 
 The simulation has no `leave`, which would have to wait for the workload's last window. `RetirementTest` and `FederationMembershipTest` cover it.

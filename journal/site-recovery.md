@@ -53,7 +53,20 @@ addresses meanwhile, and the key rotation sends every peer such a message, so th
 - A log that is as long as a restored archive need not contain it: a deposed leader's last blocks are uncommitted. That combination is refused.
 - The comparison first read only the local archive, so an offloaded or damaged block looked like another history. An unreadable block is now a retryable error.
 
-`declare-disk-intact` for empty disks still asks no peer, because the manual of 0.3.0 describes it. The wait reason now names `recover-site` first.
+## Found by a model that tested it
+
+| Fault | Fix | Not chosen |
+| --- | --- | --- |
+| A feed cursor is a position. One from a lost block was refused only until the feed had grown that far, and then skipped new effects without an error. Only the manual told operators to drop the cursors | A cursor carries the number of recoveries, which is the leader's term divided by 2^20, and an older one is refused. No rule or stored format changes | Rewinding it to the last shared block would need that position stored, and would hide that the agent may hold a lost effect |
+| With two outdated key backups, `recover-site` exited with 0. The group committed a block that it could not certify, and reported only that it was catching up | Each recovery answer says whether the replica has its key, and the command needs a majority | |
+| `declare-disk-intact` for empty disks, as in the manual of 0.3.0, asked no peer | It asks them for up to 3 s, and is refused if one has a block above every member's log and archive | Requiring every answer would block it beside a peer of 0.3.0. An empty replica has no block to compare, so another block at the same height still passes |
+
+A power loss of all three replicas, 0 to 1,000 ms after the declaration, needs at most a repeat of the command (8 simulated runs).
+
+**The pair that never stopped cannot be fenced.** It has a majority of the keys and hears nobody, which is also the state of a healthy
+organization whose third replica and uplink are down. Its inputs are equal in both cases, so it serves in both or in neither. Serving in neither
+takes a lease from a peer, which every write would need and a recovery would wait out. A cut-off organization could then not decline an effect,
+obey a stand-down or warn its agents, so a fault inside the model would half-execute rounds, to guard against a skipped step outside it.
 
 ## What the manual advised before
 
