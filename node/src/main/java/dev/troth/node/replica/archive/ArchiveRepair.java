@@ -188,7 +188,7 @@ public final class ArchiveRepair {
         int damagedCount = getDamagedCount();
         if (damagedCount > loggedDamagedCount) {
             LOGGER.warn(
-                    "An archived block is damaged: height={} damaged_block_count={}",
+                    "An archived block is damaged or not copied yet: height={} damaged_block_count={}",
                     findFirstDamagedHeight(),
                     damagedCount);
         }
