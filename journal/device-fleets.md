@@ -23,8 +23,21 @@ A window can name four rounds that nothing else refers to, which would take six 
 ## The setting
 
 Each leader logged its own `pledge_memory_gib`, so one replica's file could exhaust the others' heaps, and a definite refusal would have changed with the leader. Now the leader polls the members,
-and logs the lowest value. While one is silent, the last logged value stays. An admin's command was the alternative, but it needs the same poll. A member that restarts with a heap below
-what is already charged is still not protected.
+and logs the lowest value. While one is silent, the last logged value stays. An admin's command was the alternative, but it needs the same poll.
+
+## A restart with a smaller heap
+
+Such a replica ran out of memory while it loaded its state, at every start. It now records the heap that its charges need in `heap/required`, and refuses to start with less.
+
+| Option | Objection |
+| --- | --- |
+| Compare the logged `pledge_memory_gib` with the heap | The limit is not the use. It would refuse a small heap for an empty organization, and miss the rounds |
+| Compare the charges after loading | The load is what runs out of memory |
+| A row in the checkpoint | Rows must be equal on all replicas, and the requirement depends on the heap: see below |
+| **A local file, in steps of 64 MiB** | It protects only a replica that has held the state |
+
+The charges are upper estimates, and can pass the budget by what was in flight. Refusing that heap would keep a whole group down after a power loss, so the record never exceeds the heap of the process that wrote it.
+It follows the peak since the stored checkpoint, because a start executes those blocks again.
 
 ## Deletion
 

@@ -11,6 +11,7 @@ import dev.troth.node.objectstore.HistoryStoreMetrics;
 import dev.troth.node.objectstore.HistoryStores;
 import dev.troth.node.process.DiskMetrics;
 import dev.troth.node.process.ProcessEnvironment;
+import dev.troth.node.replica.HeapRequirement;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.runtime.JvmHeap;
@@ -166,7 +167,13 @@ public final class Node {
     /** A disk that is full or failing at start halts the replica, as it does later. */
     private static LoadedReplica loadReplica(ProcessEnvironment environment, ReplicaConfig config) {
         try {
+            var heapRequirement = new HeapRequirement(
+                    environment.openDisk(HeapRequirement.DIRECTORY_NAME),
+                    environment.createExecutor("heap-record"),
+                    environment.getMaxHeapBytes());
+            heapRequirement.checkHeap();
             Replica replica = new Replica(environment, config);
+            replica.addListener(heapRequirement);
             return new LoadedReplica(replica, new TrothService(environment, replica));
         } catch (RecoverableCorruptionException exception) {
             environment.close();

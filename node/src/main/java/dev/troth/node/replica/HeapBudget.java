@@ -23,6 +23,11 @@ public final class HeapBudget {
         maxChargedBytes = (heapBytes - Math.min(BASE_BYTES, heapBytes / 2)) / 100 * STATE_PERCENT;
     }
 
+    /** Returns the heap whose budget {@code chargedBytes} fill. */
+    static long computeHeapBytes(long chargedBytes) {
+        return BASE_BYTES + chargedBytes * 100 / STATE_PERCENT;
+    }
+
     public void setChargedBytes(long bytes) {
         chargedBytes = bytes;
     }
