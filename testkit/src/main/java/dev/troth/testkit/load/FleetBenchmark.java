@@ -50,7 +50,11 @@ public final class FleetBenchmark implements AutoCloseable {
     private static final long DEVICE_KW = 10;
     private static final long WINDOW_MILLIS = Duration.ofMinutes(15).toMillis();
     private static final long POLL_MILLIS = 60_000;
-    private static final long MIN_OPEN_MILLIS = 5_000;
+    /** This load saturates the store, and a replica then delays pledges for two checkpoint intervals of 6 s. */
+    private static final long MIN_OPEN_MILLIS = 20_000;
+    /** Of the day. It keeps the live pledges within the memory limits on a fast machine. */
+    private static final int MAX_OPEN_PLEDGE_COUNT = 1_500_000;
+
     private static final long PROBE_INTERVAL_MILLIS = 20;
     private static final long PROBED_MILLIS = 10_000;
 
@@ -62,8 +66,10 @@ public final class FleetBenchmark implements AutoCloseable {
     private final ClusterClients clients;
     private final StreamSender stream;
     private final JsonObject report = new JsonObject();
-    /** The time that one pledge of the last round took. The first value allows for a cold JVM. */
-    private long pledgeNanos = 200_000;
+    /** The time that all pledges so far took, and their number. The first values allow for a cold JVM. */
+    private long pledgingNanos = 200_000;
+
+    private long pledgeCount = 1;
 
     public FleetBenchmark(Cluster cluster, Options options, Consumer<String> progress) {
         this.options = options;
@@ -106,9 +112,11 @@ public final class FleetBenchmark implements AutoCloseable {
         long startNanos = System.nanoTime();
         List<String> roundIds = new ArrayList<>();
         for (int window = 0; window < options.quarterHourCount(); window++) {
+            int closedWindow = window - MAX_OPEN_PLEDGE_COUNT / options.committedCount();
+            if (closedWindow >= 0) {
+                await(clients.getClient(HOME, 0).awaitOutcome(roundIds.get(closedWindow)));
+            }
             roundIds.add(fillRound(window, options.committedCount(), 0).getId());
-            progress.accept(
-                    "pledged quarter hour " + (window + 1) + " at " + 1_000_000_000 / pledgeNanos + " pledges/s");
         }
         for (int window = 0; window < roundIds.size(); window++) {
             checkOutcome(
@@ -195,7 +203,9 @@ public final class FleetBenchmark implements AutoCloseable {
 
     /** Times pledges to another round, from just before {@code deadlineMillis} on. */
     private Latencies probeAround(long deadlineMillis, int window) {
-        String roundId = openRound(window, deadlineMillis + 2 * PROBED_MILLIS).getId();
+        // The round outlasts a probe's timeout, so that a stall is reported as a latency.
+        long probeDeadlineMillis = deadlineMillis + PROBED_MILLIS + ClusterClients.REQUEST_TIMEOUT.toMillis();
+        String roundId = openRound(window, probeDeadlineMillis).getId();
         List<CompletableFuture<Long>> delays = new ArrayList<>();
         for (int index = 0; index < Math.min(options.deviceCount(), PROBED_MILLIS / PROBE_INTERVAL_MILLIS); index++) {
             long sendMillis = deadlineMillis + (index - 5) * PROBE_INTERVAL_MILLIS;
@@ -211,12 +221,16 @@ public final class FleetBenchmark implements AutoCloseable {
     private Round fillRound(int window, int count, long extraMillis) {
         long openMillis = MIN_OPEN_MILLIS
                 + extraMillis
-                + Duration.ofNanos(2L * count * pledgeNanos).toMillis();
+                + Duration.ofNanos(2L * count * (pledgingNanos / pledgeCount)).toMillis();
         Round round = openRound(window, System.currentTimeMillis() + openMillis);
-        pledgeNanos = RequestPipeline.sendAll(
-                                count, MAX_OUTSTANDING_PLEDGES, device -> submitPledge(round.getId(), window, device))
-                        .toNanos()
-                / count;
+        long nanos = RequestPipeline.sendAll(
+                        count, MAX_OUTSTANDING_PLEDGES, device -> submitPledge(round.getId(), window, device))
+                .toNanos();
+        pledgingNanos += nanos;
+        pledgeCount += count;
+        progress.accept("round " + (window + 1) + " has " + count + " pledges, at " + 1_000_000_000L * count / nanos
+                + " a second, and closes at "
+                + Instant.ofEpochMilli(round.getTerms().getDeadlineMillis()));
         return round;
     }
 
