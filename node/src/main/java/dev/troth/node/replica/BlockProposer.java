@@ -119,7 +119,7 @@ final class BlockProposer {
         final BlockRateLimiter rateLimiter;
         final BlockTimeGate timeGate;
         final StallPacer stallPacer = new StallPacer();
-        final CheckpointPacer checkpointPacer = new CheckpointPacer();
+        final CheckpointPacer checkpointPacer;
         long proposedHeight;
         long proposedTimeMillis;
         long proposedNanos;
@@ -137,6 +137,7 @@ final class BlockProposer {
             this.inheritedHeight = inheritedHeight;
             this.pacer = pacer;
             this.rateLimiter = new BlockRateLimiter(nowNanos);
+            this.checkpointPacer = new CheckpointPacer(nowNanos);
             this.proposedHeight = inheritedHeight;
             this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
         }
@@ -438,7 +439,9 @@ final class BlockProposer {
         if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
             block.setPledgeMemoryGib(memorySetting.selectGib());
         }
-        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight())
+        // A write updates the height first, so this order never pairs an old height with a reduced count.
+        long pendingSourceCount = checkpoints.getPendingSourceCount();
+        if (current.checkpointPacer.isDue(nowNanos, checkpoints.getStoredHeight(), pendingSourceCount)
                 && !current.checkpointPacer.yieldsToDeadline(
                         nowNanos, environment.getWallMillis(), sealed.commonDeadlineMillis())) {
             current.checkpointPacer.onProposed(nowNanos, current.proposedHeight + 1);
@@ -472,6 +475,7 @@ final class BlockProposer {
         boolean full = (commandBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
                 || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
         long payloadBytes = commandBytes + countMessageBytes(withoutCommands);
+        current.checkpointPacer.addPayload(payloadBytes);
         if (behindStall) {
             current.stallPacer.onProposed(nowNanos, current.proposedHeight, payloadBytes);
         } else {

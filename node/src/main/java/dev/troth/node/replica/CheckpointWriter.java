@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class CheckpointWriter {
     private final ArchivedHistory history;
     private final List<Projection> projections = new ArrayList<>();
     private final AtomicInteger pendingCount = new AtomicInteger();
+    private final AtomicLong pendingSourceCount = new AtomicLong();
     private volatile long storedHeight;
 
     // The checkpoint executor's state.
@@ -52,6 +54,11 @@ final class CheckpointWriter {
         return storedHeight;
     }
 
+    /** Returns the size of the certified checkpoints that are not stored yet. */
+    long getPendingSourceCount() {
+        return pendingSourceCount.get();
+    }
+
     boolean isIdle() {
         return pendingCount.get() == 0;
     }
@@ -71,6 +78,7 @@ final class CheckpointWriter {
         List<RowSource> projectionChanges =
                 projections.stream().map(Projection::captureChanges).toList();
         pendingCount.incrementAndGet();
+        pendingSourceCount.addAndGet(checkpoint.getSourceCount());
         stages.archive().execute(() -> {
             history.sync();
             stages.checkpoint()
@@ -114,6 +122,7 @@ final class CheckpointWriter {
         storedHeight = height;
 
         stages.publish().execute(() -> projections.forEach(projection -> projection.onStored(height)));
+        pendingSourceCount.addAndGet(-checkpoint.getSourceCount());
         pendingCount.decrementAndGet();
     }
 }

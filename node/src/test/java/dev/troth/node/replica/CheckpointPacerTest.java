@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CheckpointPacerTest {
     private static final long START_NANOS = -1_000;
 
-    private final CheckpointPacer pacer = new CheckpointPacer();
+    private final CheckpointPacer pacer = new CheckpointPacer(START_NANOS);
 
     @Test
     void makesFirstBlockOfTermCheckpoint() {
@@ -41,6 +41,41 @@ class CheckpointPacerTest {
         assertThat(isDue(6_000, /* storedHeight= */ 4)).isTrue();
     }
 
+    @Test
+    void postponesLongerWhileAVeryLargeCheckpointIsStored() {
+        pacer.addPayload(8 << 20);
+        pacer.onProposed(START_NANOS, 10);
+
+        assertThat(isDue(59_999, /* storedHeight= */ 4, 2_000_000)).isFalse();
+        assertThat(isDue(60_000, /* storedHeight= */ 4, 2_000_000)).isTrue();
+        assertThat(isDue(6_000, /* storedHeight= */ 4, 200_000)).isTrue();
+    }
+
+    @Test
+    void endsThatExtensionWhenTheInputsReachFourMebibytes() {
+        pacer.onProposed(START_NANOS, 10);
+
+        pacer.addPayload((4 << 20) - 1);
+        assertThat(isDue(6_000, /* storedHeight= */ 4, 2_000_000)).isFalse();
+        pacer.addPayload(1);
+        assertThat(isDue(6_000, /* storedHeight= */ 4, 2_000_000)).isTrue();
+    }
+
+    @Test
+    void startsATermWithoutACheckpointWhileAVeryLargeOneIsStored() {
+        assertThat(isDue(0, /* storedHeight= */ 4, 2_000_000)).isFalse();
+        assertThat(isDue(1, /* storedHeight= */ 10, /* pendingSourceCount= */ 0))
+                .isTrue();
+    }
+
+    @Test
+    void waitsUntilThePreviousCheckpointIsCertified() {
+        pacer.onProposed(START_NANOS, 10);
+
+        assertThat(isDue(9_000, /* storedHeight= */ 4, /* pendingSourceCount= */ 0))
+                .isFalse();
+    }
+
     /** The rows are no deadline, a distant one, an imminent one, one with undecided rounds, and the longest interval. */
     @ParameterizedTest
     @CsvSource({
@@ -59,6 +94,10 @@ class CheckpointPacerTest {
     }
 
     private boolean isDue(long elapsedMillis, long storedHeight) {
-        return pacer.isDue(START_NANOS + Duration.ofMillis(elapsedMillis).toNanos(), storedHeight);
+        return isDue(elapsedMillis, storedHeight, /* pendingSourceCount= */ 1);
+    }
+
+    private boolean isDue(long elapsedMillis, long storedHeight, long pendingSourceCount) {
+        return pacer.isDue(START_NANOS + Duration.ofMillis(elapsedMillis).toNanos(), storedHeight, pendingSourceCount);
     }
 }
