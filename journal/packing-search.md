@@ -70,3 +70,9 @@ runs in the fold, so one round would stop its home. Refusing such pledges needs 
 The result is maximal, but need not be the largest or the cheapest. The search [solves thousands of contested pledges](#results), and its fallback retains
 whatever holds without contested pledges. The [cap rule](../docs/conditions.md#the-rule) runs on the result. If it releases a pledge that excluded another, the home selects again with
 that pledge last, up to 3 times, and takes a result that calls an excluded pledge without exceeding the cap further.
+
+## Large amounts spend the step limit without backtracking
+
+The planted bug `parked-round-tests-once` was missed, because the search of `LimitedSearchTest` failed also without the overdue owner. My first guess was the timing of a probe.
+The cause was `LargestSum`: one descent through 59 contested pledges of random size took 0.6 million steps with pledges of up to 200 MW, 1.0 million up to 2 GW and
+1.4 million up to 6 GW, and reached the limit at 20 GW. The test now uses 200 MW, and catches the bug.
