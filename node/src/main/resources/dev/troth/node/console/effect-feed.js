@@ -129,10 +129,10 @@ export class EffectFeed {
   describeCommitment(holder, holders) {
     const effects = this.#listHolderEffects(holder, holders);
     const parts = effects.map((effect) => ({ ...this.describeEffect(effect), kw: effect.kw }));
-    // The effect is deferred, or the pledge was declined before the outcome and not committed.
+    // The effect is deferred, or the pledge was abandoned, or declined before the outcome and not committed.
     const unissuedKw = holder.kw - sumKw(effects);
     if (unissuedKw > 0) {
-      parts.push({ tone: 'warning', label: 'Not issued: deferred, or declined before the outcome', kw: unissuedKw });
+      parts.push({ tone: 'warning', label: 'Not issued: deferred, abandoned, or declined before the outcome', kw: unissuedKw });
     }
     return [...Map.groupBy(parts, (part) => part.label).values()].map((group) => ({ ...group[0], kw: sumKw(group) }));
   }

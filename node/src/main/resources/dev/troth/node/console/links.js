@@ -21,6 +21,9 @@ export function renderLinkState(session, organizationId) {
   if (organizationId === session.status.organization_id) {
     return html.span({ class: 'note' }, 'This organization');
   }
+  if (session.status.retirements?.some(({ id }) => id === organizationId)) {
+    return renderBadge('critical', 'Retired');
+  }
   const peer = session.findPeer(organizationId);
   const reachability = getReachability(peer);
   if (reachability !== 'REACHABLE') {

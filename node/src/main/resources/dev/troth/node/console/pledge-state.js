@@ -126,7 +126,7 @@ export function sumCommittedKw(pledges) {
 
 /** Returns whether the pledge was left out for a cause of its own, and not only because its round aborted. */
 export function isExcluded(pledge) {
-  return ![undefined, 'COMMITTED', 'ROUND_ABORTED'].includes(getDisposition(pledge));
+  return ![undefined, 'COMMITTED', 'ROUND_ABORTED', 'ABANDONED'].includes(getDisposition(pledge));
 }
 
 export function hasUnmetCondition(pledge) {

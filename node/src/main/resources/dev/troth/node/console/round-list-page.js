@@ -79,7 +79,11 @@ export class RoundListPage {
     const statusColumns = this.#isDecided
       ? [
           { title: 'Remaining', isNumeric: true, render: (round) => renderRemainingPower(session, round) },
-          { title: 'Committed at decision', isNumeric: true, render: (round) => formatPower(round.committed_kw) },
+          {
+            title: 'Committed at decision',
+            isNumeric: true,
+            render: (round) => (round.status === 'ABANDONED' ? 'Unknown' : formatPower(round.committed_kw)),
+          },
           {
             title: 'Assured',
             isWrapped: true,

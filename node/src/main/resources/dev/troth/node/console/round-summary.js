@@ -121,7 +121,7 @@ function renderFinalizedTile(session, round, hasUnreportedLoss) {
 function renderClockTile(session, round) {
   if (isDecided(round)) {
     const { date, time, offset } = toLocalTime(round.decided_at);
-    return renderTile('decided', 'Decided', time, `${date} ${offset}`);
+    return renderTile('decided', round.status === 'ABANDONED' ? 'Abandoned' : 'Decided', time, `${date} ${offset}`);
   }
   const homeId = getOrganizationId(round.id);
   const remainingMillis = getRemainingMillis(session, round);

@@ -1,0 +1,29 @@
+package dev.troth.cli.console;
+
+import dev.troth.cli.CommandRunner;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ConsoleRetirementTest extends ConsoleScenario {
+    @Test
+    void showsARetiredParticipantAndNoOutcomeOfAnAbandonedRound() {
+        putResource(participant, "plant");
+        String roundId = openRound("lost", Duration.ofHours(1));
+        submitPledge(participant, roundId, "plant", "{'resource': 'org-02:plant', 'kw': 40000}");
+
+        new CommandRunner(cluster.getDirectory())
+                .succeed("organization retire org-02 --organization org-01 --reason lost --force");
+
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("#participants", "org-02 Retired Retired");
+        signIn(PARTICIPANT, cluster.getOrganization(PARTICIPANT).adminToken());
+        browser.waitForText("h1", "Rounds");
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("main", "Abandoned: outcome unknown", "The home was retired before its outcome arrived");
+        browser.waitForNoText("main", "Aborted", "Decided", "Not counted");
+        browser.setFragment("#/decided");
+        browser.waitForText("main tbody", "Abandoned: outcome unknown", "Unknown");
+        browser.setFragment("#/resources/plant");
+        browser.waitForText("main", "40 MW Consumed Not issued: deferred, abandoned");
+    }
+}
