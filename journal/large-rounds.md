@@ -38,6 +38,13 @@ Before, the first evaluation found the owner stale, so the home needed two long 
 
 On replica processes, `troth bench aligned --aligned-rounds 2 --round-size 30000` passed the history checker, and so did `stampede --pledges 30000`. Those processes were short of CPU, so the runs have no useful times.
 
+## Faults while a round is solved
+
+Two organizations of 3 processes each closed rounds of 22,000 to 29,000 pledges at one deadline, and the homes' leaders were killed 30 or 60 ms after it. The new leaders decided the five postponed rounds
+127 to 986 ms after the deadline. The history checker passed, and `troth audit replay` matched both logs. No test covers a state transfer during a postponement.
+
+The random closing and contingency workloads also run with a `max_round_work` of 1 to 4, which a random block lifts. Their restarted machine has lost the result, or solves in the fold.
+
 ## Still open
 
 - The owner applies its part of an outcome in one block, and solves it in one block at a decline: 700 to 900 ms for the capped round. A million pledges miss the target of 1 s.

@@ -71,6 +71,13 @@ Silence was known only from effects, so such an owner counted as healthy. Its pl
 An overdue owner is still called last: omitting it would make a notice final because of a pause of 2 s. At first "last" meant once no other owner had standby. So that pause still caused
 the notice if the others' standby did not fit `max_kw`, and a stand-down if it was too little for `required_kw`. Both now count every owner's standby.
 
+That fix still called the running owners first. With 400 of a required 800 kW left and `max_kw` at 850, it called a running 250. The paused 450 then no longer fitted, and the round stood
+down in the block of the call. If the running owners cannot prevent a stand-down, the home now chooses among all owners. Without `required_kw`, such a call can still leave a notice that the paused owner would have prevented.
+
+The checker had accepted any call that a stand-down followed. It now rejects one, and rejects a call of an overdue owner if the others' unconditional standby, taken in merit order within `max_kw`, keeps `required_kw`.
+It does not search conditional standby. Three planted bugs fail these checks and the demand for a probe behind a delayed notice. The random workload finds the missing probe in 3 of 100 seeds,
+and only `StandbyTest` is known to reach the other two.
+
 ## Behavior in release 0.4.0
 
 The home **expects** each effect that is not declined, expired, lost, deferred or silent, and whose condition holds among the expected ones. If these miss `target_kw`, it calls standby:
@@ -82,6 +89,6 @@ The home **expects** each effect that is not declined, expired, lost, deferred o
    After 2 million solver steps it omits only prefixes.
 
 With `max_kw` a call cannot be made good, so the home first probes the owners, unless `confirm_firm_pledges` is false. The call and the notice wait one more round trip, or until
-a stopped owner is [overdue](../docs/protocol.md#freshness). An overdue owner is called only once no other standby can be.
+a stopped owner is [overdue](../docs/protocol.md#freshness). An overdue owner is called only once no other standby can be, or to prevent a stand-down.
 
 A call precedes the notice, so an owner anticipates that notice only for a condition that names its own pledges or resources.

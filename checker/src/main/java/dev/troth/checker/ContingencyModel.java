@@ -19,9 +19,10 @@ import dev.troth.proto.StandbyCall;
 import dev.troth.protocol.json.Json;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -213,18 +214,18 @@ final class ContingencyModel {
                         .mapToLong(pledge -> pledge.committedKw)
                         .sum();
         ClosingModel closing = Objects.requireNonNull(round.closing);
-        List<HomePledge> fitting = streamUnconditionalStandby()
-                .filter(pledge ->
-                        !closing.isOverdue(pledge.organizationId) && Terms.getMinKw(getTerms(pledge)) <= freeKw)
-                .toList();
-        LongSummaryStatistics amountsKw =
-                fitting.stream().mapToLong(pledge -> pledge.kw).summaryStatistics();
-        boolean fitTogether = fitting.stream()
-                        .mapToLong(pledge -> Terms.getMinKw(getTerms(pledge)))
-                        .sum()
-                <= freeKw;
-        long addedKw = Math.min(freeKw, fitTogether ? amountsKw.getSum() : amountsKw.getMax());
-        return !fitting.isEmpty() && (!canCancel(timeMillis) || sumRemainingKw() + addedKw >= terms.getRequiredKw());
+        Map<Integer, Long> kwByIndex = new HashMap<>();
+        for (HomePledge pledge :
+                streamUnconditionalStandby().sorted(createCallOrder()).toList()) {
+            if (!closing.isOverdue(pledge.organizationId) && Terms.getMinKw(getTerms(pledge)) <= freeKw) {
+                long kw = Math.min(pledge.kw, freeKw);
+                kwByIndex.put(pledge.number - 1, kw);
+                freeKw -= kw;
+            }
+        }
+        return !kwByIndex.isEmpty()
+                && (!canCancel(timeMillis)
+                        || round.getSolver().sumRemainingKwAfter(kwByIndex) >= terms.getRequiredKw());
     }
 
     private void checkSupport(List<HomePledge> called, BitSet expected, boolean hasAlternative) {

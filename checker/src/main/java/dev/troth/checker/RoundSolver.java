@@ -96,6 +96,14 @@ final class RoundSolver {
         return round.pledges.get(index).committedKw;
     }
 
+    /** Returns the kW that would hold among the live pledges and a call of {@code kwByIndex}. */
+    long sumRemainingKwAfter(Map<Integer, Long> kwByIndex) {
+        IntToLongFunction amounts = index -> kwByIndex.getOrDefault(index, getCalledKw(index));
+        BitSet members =
+                select(pledge -> (pledge.isCommitted() && pledge.isLive()) || kwByIndex.containsKey(pledge.number - 1));
+        return conditions.getTotalKw(conditions.solve(members, amounts), amounts);
+    }
+
     long sumCalledKw(BitSet members) {
         return conditions.getTotalKw(members, this::getCalledKw);
     }

@@ -7,11 +7,14 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.troth.proto.Round;
 import dev.troth.proto.RoundEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Irregular chains of one home's rounds, in which an outage or a cancellation can make a prediction wrong. */
@@ -82,5 +85,42 @@ class RandomChainTest {
             }
         });
         assertThat(yieldingRunCount).hasValueGreaterThan(10);
+    }
+
+    /** The home predicts that a round of the silent owner finalizes, so its neighbors yield to the wrong rounds. */
+    @Test
+    void decidesEveryOtherRoundBesideASilentOwner() {
+        AtomicInteger yieldingRunCount = new AtomicInteger();
+        Seeds.checkAll(20, seed -> {
+            var workload = new Workload(seed);
+            workload.openRounds();
+            String silentId = OWNER_IDS.get(workload.random.nextInt(1, OWNER_IDS.size()));
+            workload.federation.runUntil(DEADLINE + workload.random.nextInt(-100, 100));
+            workload.federation.pause(silentId, DEADLINE + 60_000);
+            workload.federation.runUntil(DEADLINE + 30_000);
+
+            List<Round> rounds =
+                    workload.roundIds.stream().map(workload::getRound).toList();
+            Set<String> committedIds = rounds.stream()
+                    .flatMap(round -> round.getPledgesList().stream())
+                    .filter(Promises::isCommitted)
+                    .map(pledge -> pledge.getTerms().getResource())
+                    .collect(Collectors.toSet());
+            assertThat(rounds)
+                    .filteredOn(round -> round.getPledgesList().stream()
+                                    .map(pledge -> pledge.getTerms().getResource())
+                                    .filter(id -> !id.startsWith(silentId) && !committedIds.contains(id))
+                                    .count()
+                            >= 2)
+                    .extracting(Round::getId)
+                    .as("rounds with two uncommitted resources of running owners")
+                    .isEmpty();
+            if (workload.roundIds.stream().anyMatch(id -> workload.hasRoundEvent(id, RoundEvent::hasGrantsYielded))) {
+                yieldingRunCount.incrementAndGet();
+            }
+            workload.federation.runUntil(DEADLINE + 120_000);
+            Promises.checkAll(workload.federation);
+        });
+        assertThat(yieldingRunCount).hasValueGreaterThan(2);
     }
 }

@@ -232,6 +232,21 @@ class StandbyTest extends ContingencyScenario {
     }
 
     @Test
+    void prefersARunningOwnerThatKeepsRequiredKwToAnOverdueOne() {
+        decideRound(
+                createCappedTerms().setStandbyKw(700).setMaxKw(850).setRequiredKw(800),
+                createFirm("north:peaker", 200));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 62_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "west:battery");
+        federation.runUntil(DEADLINE + 63_000);
+
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(250);
+    }
+
+    @Test
     void doesNotStandDownWhileAnOverdueOwnerHasTheMissingStandby() {
         decideRound(
                 createCappedTerms().setStandbyKw(450).setMaxKw(850).setRequiredKw(800),
