@@ -92,3 +92,9 @@ With `max_kw` a call cannot be made good, so the home first probes the owners, u
 a stopped owner is [overdue](../docs/protocol.md#freshness). An overdue owner is called only once no other standby can be, or to prevent a stand-down.
 
 A call precedes the notice, so an owner anticipates that notice only for a condition that names its own pledges or resources.
+
+## The audit of a notice that waits for a probe
+
+The promise check found that `audit cross-check` rejected a correct log: a notice came 348 ms after its decline, behind the probe of a call under `max_kw`, and the audit
+allowed only a backlog of timers. No event marks the start of that wait. A time limit would be wrong after an outage of the home, so the audit requires the notice once no standby
+can be called. The history checker, which sees the probes, and the replay bound the wait more tightly.

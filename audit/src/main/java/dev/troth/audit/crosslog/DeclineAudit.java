@@ -32,7 +32,8 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
             long declineHeight = round.cancellationHeights.getOrDefault(round.replacedIds.get(pledgeId), reportHeight);
             // A notice is timer work, which a busy block leaves to later ones.
             long firstHeight = round.timeoutHeights.getOrDefault(pledgeId, Math.max(declineHeight, decision.height()));
-            long lastHeight = home.log().findTimerCompletionHeight(firstHeight);
+            long lastHeight =
+                    home.log().findTimerCompletionHeight(Math.max(firstHeight, round.getProbeWaitEndHeight()));
             if (lastHeight <= home.end().getHeight()
                     && round.notices.stream()
                             .noneMatch(notice -> notice.height() >= firstHeight && notice.height() <= lastHeight)) {

@@ -62,9 +62,28 @@ final class HomeRound {
     final List<SentNotice> notices = new ArrayList<>();
     boolean settled;
 
+    private final boolean probesBeforeCalls;
+    /** The retained pledges that are not called, released or declined. */
+    private final Set<String> callableIds = new HashSet<>();
+
+    private long standbyEndHeight;
+
     HomeRound(RoundOpened opened) {
+        probesBeforeCalls =
+                opened.getTerms().getMaxKw() != 0 && opened.getTerms().getConfirmFirmPledges();
         rules = Rules.decode(opened.getRulesVersion());
         audience = opened.getAudienceList();
+    }
+
+    /**
+     * Returns the last height at which a call, and so a notice, can wait for a standby owner's answer to a probe: 0 if none
+     * can, and {@link Long#MAX_VALUE} if one still can.
+     */
+    long getProbeWaitEndHeight() {
+        if (!probesBeforeCalls) {
+            return 0;
+        }
+        return callableIds.isEmpty() ? standbyEndHeight : Long.MAX_VALUE;
     }
 
     void applyEvent(RoundEvent event, long height) {
@@ -90,7 +109,10 @@ final class HomeRound {
                         .pledges()
                         .put(pledgeId, new Resolution(call.getCalledKw(position), /* deferred= */ false));
                 callHeights.put(pledgeId, height);
+                endStandby(pledgeId, height);
             }
+        } else if (event.hasStandbyReleased()) {
+            event.getStandbyReleased().getNumbersList().forEach(number -> endStandby(getPledgeId(number), height));
         } else if (event.hasAcknowledgementTimedOut()) {
             event.getAcknowledgementTimedOut()
                     .getNumbersList()
@@ -99,6 +121,7 @@ final class HomeRound {
             event.getActivated().getNumbersList().forEach(number -> activationHeights.put(getPledgeId(number), height));
         } else if (EffectResponses.isCancelling(event.getEffectReported().getResponse())) {
             cancellationHeights.put(getPledgeId(event.getEffectReported().getNumber()), height);
+            endStandby(getPledgeId(event.getEffectReported().getNumber()), height);
         } else if (event.hasNoticeSent()) {
             Notice notice = event.getNoticeSent();
             notices.add(new SentNotice(
@@ -116,6 +139,7 @@ final class HomeRound {
             long pledgedKw = offers.get(outcome.number() - 1).kw();
             if (outcome.disposition() == Disposition.DISPOSITION_STANDBY) {
                 retainedIds.add(getPledgeId(outcome.number()));
+                callableIds.add(getPledgeId(outcome.number()));
             }
             pledges.put(
                     getPledgeId(outcome.number()),
@@ -123,6 +147,12 @@ final class HomeRound {
                             outcome.getCommittedKw(pledgedKw), outcome.detail().getDeferred()));
         }
         return pledges;
+    }
+
+    private void endStandby(String pledgeId, long height) {
+        if (callableIds.remove(pledgeId)) {
+            standbyEndHeight = height;
+        }
     }
 
     private String getPledgeId(int number) {
