@@ -93,3 +93,26 @@ One time for each peer recorded the outage: the oldest unanswered probe's time p
 At 12,811 ms the owner was overdue, 249 ms before its next answer. The round parked and released its grants, and the new ones came after the limit.
 
 Each probe now has its own start of waiting. The checker had the same formula, and `ProbeOracle` bounds overdue only by block time, so neither could find this.
+
+## Counts for release 0.4.0
+
+`FaultSweepTest` with `-Dtroth.core.sweepStride=1` passes, and no run of version 4 is half-executed without a report:
+
+| Fault | Runs | Rules | Delivered | No effect | Half-executed, every plant told | Half-executed, some plant not told |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before a block | 34,654 | Version 3 | 22,065 | 10,715 | 1,282 | 592 |
+| | | Version 4 | 25,206 | 7,674 | 1,774 | 0 |
+| With a message in flight | 479 | Version 3 | 134 | 282 | 9 | 54 |
+| | | Version 4 | 214 | 186 | 79 | 0 |
+
+Of the first sweep's runs, 363 are half-executed only in version 4, and 463 only in version 3. Of the second's, 41 and 25.
+
+No random workload found the three bugs of the last review:
+
+| Bug | Found by |
+| --- | --- |
+| Retiring a member with deferred announcements threw in the fold, which would halt every replica of the home | Reading. No random workload fills a window and retires its member |
+| A standby call under `max_kw` [caused the stand-down](standby.md#a-stopped-owner-that-has-only-standby) that it should have prevented | Reading. The checker accepted it |
+| A longer lead for version 4 also moved the early requests of versions 2 and 3, so their logs did not replay | `ReleasedOutputTest`, and an upgrade under load |
+
+Retirements beside postponed rounds failed 1 of 1,000 seeds, by a fault of the checker. A home declines a replacement with its predecessor, and the owner had retired that home before it could log the same.

@@ -142,7 +142,8 @@ final class ObservationChecker {
                         && round != null
                         && round.retiredIds.contains(Identifiers.getOrganizationId(pledge.getId())))
                 || pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
-                || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
+                || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
+                || (local.number == 0 && inheritsDecline(pledge));
         if (!statusAgrees || !dispositionAgrees || !responseAgrees) {
             violations.add(
                     CORRECT_ANSWERS,
@@ -167,6 +168,15 @@ final class ObservationChecker {
             receipts.checkAnswer(
                     pledge.getReceipt(), Identifiers.getOrganizationId(pledge.getId()), request, local.number != 0);
         }
+    }
+
+    /** The home declines a replacement with its predecessor. The owner logs that only once it has the replacement's number. */
+    private boolean inheritsDecline(Pledge pledge) {
+        String replacedId = pledge.getTerms().getReplaces();
+        LocalPledge replaced = replacedId.isEmpty() ? null : federation.findLocalPledge(replacedId);
+        return replaced != null
+                && replaced.effectResponse == EffectResponse.EFFECT_RESPONSE_DECLINED
+                && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_DECLINED;
     }
 
     private void checkRound(String organizationId, Round round) {

@@ -68,6 +68,16 @@ class RandomRetirementTest {
                         RoundEvent.KindCase.STANDBY_CALLED);
     }
 
+    @Test
+    void keepsThePromisesWhileRoundsArePostponed() {
+        Seeds.checkAll(160, seed -> {
+            var workload = new ContingencyWorkload(seed);
+            workload.federation.postponeRounds(seed);
+            checkRun(seed, workload.federation, DEADLINE + 10_000, workload::run);
+        });
+        assertThat(observed).contains(DeclineCause.DECLINE_CAUSE_RETIRED);
+    }
+
     private void checkRun(long seed, TestFederation federation, long deadlineMillis, Runnable workload)
             throws VerificationException {
         scheduleRetirements(new SplittableRandom(~seed), federation, deadlineMillis);
