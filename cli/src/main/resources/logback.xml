@@ -20,7 +20,7 @@
     <filter class="dev.troth.cli.common.RepeatedWarningFilter"/>
     <appender-ref ref="stderr"/>
   </appender>
-  <shutdownHook/>
+  <shutdownHook class="dev.troth.cli.common.LogShutdownHook"/>
   <logger name="dev.troth" level="${TROTH_LOG_LEVEL:-INFO}"/>
   <root level="WARN">
     <appender-ref ref="queue"/>

@@ -1,5 +1,6 @@
 package dev.troth.node;
 
+import com.google.common.base.Suppliers;
 import dev.troth.core.block.ChainState;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
@@ -32,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,8 @@ public final class Node {
     private static final Duration GROUP_TIME_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private static volatile Runnable drain = () -> {};
 
     private record LoadedReplica(Replica replica, TrothService service) {}
 
@@ -99,7 +103,7 @@ public final class Node {
                 () -> loaded.replica().getHistory().getKeyHistory(config.getOrganizationId()),
                 files::readSigningKeys));
         loaded.replica().start();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> drainReplica(loaded.replica()), "drain"));
+        addDrainHook(loaded.replica());
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
             loaded.replica().authorizeFirstStart();
@@ -127,11 +131,17 @@ public final class Node {
         }
     }
 
-    /** The timeout also holds if the replica's threads are stalled. */
-    private static void drainReplica(Replica replica) {
-        replica.drain()
-                .completeOnTimeout(null, LeaderDrain.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+    /** For another shutdown hook, since all run concurrently. Returns at once if this process has started no replica. */
+    public static void waitForDrain() {
+        drain.run();
+    }
+
+    private static void addDrainHook(Replica replica) {
+        // The timeout also holds if the replica's threads are stalled.
+        Supplier<CompletableFuture<Void>> result = Suppliers.memoize(
+                () -> replica.drain().completeOnTimeout(null, LeaderDrain.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        drain = () -> result.get().join();
+        Runtime.getRuntime().addShutdownHook(new Thread(drain, "drain"));
     }
 
     private static Instant getBlockTime(Replica replica) {
