@@ -26,6 +26,7 @@ DISPOSITIONS = (
     "ROUND_ABORTED",
     "SURPLUS",
     "DECLINED",
+    "STANDBY",
 )
 EFFECT_RESPONSES = {1: "ACKNOWLEDGED", 2: "DECLINED", 3: "EXPIRED"}
 
@@ -50,7 +51,7 @@ decode_dispositions = create_decoder(
     {
         1: ("numbers", decode_packed_varints),
         2: ("codes", decode_packed_varints),
-        3: ("details", [create_decoder({1: ("number", int), 3: ("deferred", bool)})]),
+        3: ("details", [create_decoder({1: ("number", int), 2: ("committed_kw", int), 3: ("deferred", bool)})]),
     }
 )
 decode_answer = create_decoder({1: ("request_time_millis", int)})
@@ -77,6 +78,9 @@ decode_grant_report = create_decoder(
         8: ("early", bool),
     }
 )
+decode_standby_call = create_decoder(
+    {1: ("numbers", decode_packed_varints), 2: ("called_kw", decode_packed_varints), 3: ("remaining_kw", int)}
+)
 decode_event = create_decoder(
     {
         1: ("cause", create_decoder({1: ("sender", bytes.decode), 2: ("sequence", int)})),
@@ -88,7 +92,13 @@ decode_event = create_decoder(
         11: ("parked", bytes),
         12: (
             "decided",
-            create_decoder({1: ("summary", decode_outcome_summary), 2: ("dispositions", decode_dispositions)}),
+            create_decoder(
+                {
+                    1: ("summary", decode_outcome_summary),
+                    2: ("dispositions", decode_dispositions),
+                    20: ("stale_numbers", decode_packed_varints),
+                }
+            ),
         ),
         13: ("applied", create_decoder({4: ("time_millis", int), 5: ("outcome_hash", bytes)})),
         14: ("activated", decode_numbers),
@@ -106,7 +116,17 @@ decode_event = create_decoder(
         27: ("grants_reported", create_decoder({1: ("reports", [decode_grant_report])})),
         28: ("readiness_changed", create_decoder({1: ("ready", bool)})),
         40: ("freshness", [decode_freshness]),
-        41: ("warning_sent", create_decoder({1: ("assured_kw", int)})),
+        41: (
+            "warning_sent",
+            create_decoder({1: ("assured_kw", int), 2: ("unconfirmed_organizations", [bytes.decode])}),
+        ),
+        60: ("standby_called", decode_standby_call),
+        61: ("standby_released", decode_numbers),
+        62: ("stood_down", create_decoder({1: ("at_millis", int), 3: ("ended_by", bytes.decode)})),
+        63: ("acknowledgement_timed_out", decode_numbers),
+        64: ("stand_down_confirmed", create_decoder({1: ("at_millis", int)})),
+        65: ("acknowledgement_overdue", decode_numbers),
+        80: ("participant_retired", create_decoder({2: ("numbers", decode_packed_varints)})),
     }
 )
 decode_run = create_decoder(

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
 """Checks a recorded history against each promise. The exit status is 0 only if none is violated."""
 
-import argparse
 import importlib
 import sys
 from collections import Counter
-from pathlib import Path
 
 import api_checks
 import assurance_checks
@@ -24,13 +22,12 @@ import refusal_checks
 import round_feed_checks
 import selection_checks
 from bundles import get_precommitted_numbers
-from client import get_error_code, parse_time
-from history import RESPONSE_OPERATIONS, History, load_entries
-from planting import run_planted_errors
-from receipts import ReceiptVerifier
+from check_runner import count_results, load_history, print_counters, run_checks
+from client import parse_time
+from history import RESPONSE_OPERATIONS, History
+from planting import report_planted_errors
 from views import CLOCK_TOLERANCE_SECONDS, is_from_version_4
 
-MAX_PRINTED_VIOLATIONS = 8
 CHECKS = [
     checks.check_one_outcome,
     checks.check_durability,
@@ -69,10 +66,6 @@ CHECKS = [
     api_checks.check_bundles,
     hash_checks.check_round_hashes,
 ]
-
-
-def count_results(entries):
-    return Counter(f"{each['operation']} {get_error_code(each) or each['status']}" for each in entries)
 
 
 def print_coverage(history, entry_count):
@@ -123,38 +116,18 @@ def print_coverage(history, entry_count):
     ]
     long_delay_count = sum(each > CLOCK_TOLERANCE_SECONDS for each in delays)
     print(f"{len(delays)} deferred effects, {long_delay_count} for more than {CLOCK_TOLERANCE_SECONDS} s")
-    for title, counter in counters.items():
-        print(f"{title}: {counter.total()} ({', '.join(f'{key}: {count}' for key, count in sorted(counter.items()))})")
+    print_counters(counters)
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("files", type=Path, nargs="+", help="history.jsonl, and each replica's faults.jsonl")
-    parser.add_argument("--federation", type=Path, required=True, help="the federation file")
-    parser.add_argument("--plant-errors", action="store_true", help="also require that planted errors are caught")
-    options = parser.parse_args()
-
-    entries = load_entries(options.files)
-    history = History(entries, ReceiptVerifier(options.federation))
+    history, entries, plants_errors = load_history(History, __doc__)
     print_coverage(history, len(entries))
-    failure_count, known_violations = 0, set()
-    for check in CHECKS:
-        violations = list(check(history))
-        failure_count += len(violations)
-        known_violations.update(violations)
-        print(
-            f"{check.__name__}: {len(violations)} violations",
-            *violations[:MAX_PRINTED_VIOLATIONS],
-            sep="\n  ",
-            flush=True,
-        )
-    if options.plant_errors:
-        has_version_4 = any(map(is_from_version_4, history.outcomes.values()))
-        importlib.import_module("planted_version_4_errors" if has_version_4 else "planted_precommit_errors")
-        for error_name, check_name, is_caught in run_planted_errors(history, entries, known_violations):
-            failure_count += not is_caught
-            print(f"{error_name}: {'caught' if is_caught else 'MISSED'} by {check_name}", flush=True)
-    return 1 if failure_count else 0
+    violations = run_checks(history, CHECKS)
+    if not plants_errors:
+        return 1 if violations else 0
+    has_version_4 = any(map(is_from_version_4, history.outcomes.values()))
+    importlib.import_module("planted_version_4_errors" if has_version_4 else "planted_precommit_errors")
+    return 1 if report_planted_errors(history, entries, violations) or violations else 0
 
 
 if __name__ == "__main__":

@@ -64,6 +64,7 @@ class Cluster:
             for organization in self.organizations.values()
             for url in organization.replica_urls.values()
         }
+        self._upgraded_versions: dict[tuple[str, str], int] = {}
 
     def take_connection(self, url, timeout_seconds=REQUEST_TIMEOUT_SECONDS):
         """Returns a connection that has completed its handshake, or None."""
@@ -108,6 +109,16 @@ class Cluster:
     def fetch_status(self, organization: Organization, replica_id: str) -> dict:
         url = organization.replica_urls[replica_id]
         return json.loads(self.send_request(url, organization.admin_token, "GET", "/v1/status", None, 0.5)[1])
+
+    def get_max_rules_version(self, organization_id: str, replica_id: str) -> int | None:
+        """Asks the replica until it supports version 4. Returns None if it does not answer."""
+        key = organization_id, replica_id
+        if key in self._upgraded_versions:
+            return self._upgraded_versions[key]
+        version = self.fetch_status(self.organizations[organization_id], replica_id).get("max_rules_version")
+        if version and version >= 4:
+            self._upgraded_versions[key] = version
+        return version
 
 
 class Recorder:

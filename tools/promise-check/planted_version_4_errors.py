@@ -4,7 +4,7 @@ import checks
 from assurance_checks import check_assured_kw, check_remaining_kw
 from confirmation_checks import check_fresh_decisions
 from planted_errors import find_pledge, is_finalized_elsewhere, is_home_read
-from planted_notice_errors import find_notice, has_notice, needs_other_organization, plant_event_error
+from planted_notice_errors import has_notice, needs_other_organization, plant_event_error
 from planting import has_result, plant_error
 from selection_checks import check_selections
 
@@ -52,14 +52,19 @@ def overstate_remaining_kw_at_home(events: list[dict]) -> None:
     notice["remaining_kw"] = notice.get("remaining_kw", 0) + 1
 
 
+def find_last_notice(entry: dict, reason: str) -> dict:
+    """After an upgrade, the first notices of a page are those of an earlier rules version."""
+    return next(each for each in reversed(entry["response"]["notices"]) if each["reason"] == reason)
+
+
 @plant_error(check_remaining_kw, has_notice("read_feed", "DECLINED"))
 def overstate_remaining_kw_of_decline(entry: dict) -> None:
-    find_notice(entry, "DECLINED")["remaining_kw"] += 1
+    find_last_notice(entry, "DECLINED")["remaining_kw"] += 1
 
 
 @plant_error(check_remaining_kw, has_notice("read_feed", "TARGET_LOST"))
 def overstate_remaining_kw_of_lost_target(entry: dict) -> None:
-    find_notice(entry, "TARGET_LOST")["remaining_kw"] += 1
+    find_last_notice(entry, "TARGET_LOST")["remaining_kw"] += 1
 
 
 @plant_event_error(check_assured_kw, has_event("warning_sent"))

@@ -1,12 +1,13 @@
 """Alters a correct history in one way at a time, to show that each check can fail."""
 
+import contextlib
 import copy
 import gc
 import multiprocessing
+import pickle
 from concurrent.futures import ProcessPoolExecutor
 
 from client import get_error_code
-from history import History
 
 PLANTED_ERRORS = []
 WORKER_COUNT = 4
@@ -24,6 +25,16 @@ def plant_error(expected_check, is_candidate, is_round_suitable=None, alters_eve
     def register(alter_entry):
         PLANTED_ERRORS.append((alter_entry, expected_check, alters_events, is_candidate, is_round_suitable))
         return alter_entry
+
+    return register
+
+
+def plant_history_error(expected_check):
+    """Registers a function that alters a copy of the whole history. It raises LookupError or StopIteration if it cannot."""
+
+    def register(alter_history):
+        PLANTED_ERRORS.append((alter_history, expected_check, None))
+        return alter_history
 
     return register
 
@@ -46,28 +57,35 @@ def is_error_caught(error_index: int) -> bool:
     """An error for which the history has no candidate counts as missed, because the run did not cover its case."""
     history, entries, known_violations = WORKER_INPUTS
     alter_entry, expected_check, alters_events, *predicates = PLANTED_ERRORS[error_index]
+    if not predicates:
+        altered_history = type(history)(pickle.loads(pickle.dumps(entries)), history.receipt_verifier)
+        altered_history.bundles = pickle.loads(pickle.dumps(history.bundles))
+        with contextlib.suppress(LookupError, StopIteration):
+            alter_entry(altered_history)
+        return any(each not in known_violations for each in expected_check(altered_history))
     index = find_candidate_index(history, entries, *predicates)
     if index is None:
         return False
     if alters_events:
         round_id = entries[index]["round"]
-        altered_history = History(entries, history.receipt_verifier)
+        altered_history = type(history)(entries, history.receipt_verifier)
         altered_history.bundles = {**history.bundles, round_id: copy.deepcopy(history.bundles[round_id])}
         alter_entry(altered_history.bundles[round_id])
     else:
         altered_entries = list(entries)
         altered_entries[index] = copy.deepcopy(entries[index])
         alter_entry(altered_entries[index])
-        altered_history = History(altered_entries, history.receipt_verifier)
+        altered_history = type(history)(altered_entries, history.receipt_verifier)
     return any(each not in known_violations for each in expected_check(altered_history))
 
 
-def run_planted_errors(history, entries, known_violations):
-    """Yields each planted error's name, its check, and whether that check reports a violation that is new."""
+def report_planted_errors(history, entries, known_violations):
+    """Prints whether each planted error's check reports a violation that is new, and returns how many were missed."""
     WORKER_INPUTS[:] = history, entries, known_violations
     # A garbage collection in a worker would otherwise copy every page of the history.
     gc.freeze()
     with ProcessPoolExecutor(WORKER_COUNT, multiprocessing.get_context("fork")) as executor:
-        results = executor.map(is_error_caught, range(len(PLANTED_ERRORS)))
-        for (alter_entry, expected_check, *_), is_caught in zip(PLANTED_ERRORS, results, strict=True):
-            yield alter_entry.__name__, expected_check.__name__, is_caught
+        results = list(executor.map(is_error_caught, range(len(PLANTED_ERRORS))))
+    for (alter_entry, expected_check, *_), is_caught in zip(PLANTED_ERRORS, results, strict=True):
+        print(f"{alter_entry.__name__}: {'caught' if is_caught else 'MISSED'} by {expected_check.__name__}")
+    return results.count(False)

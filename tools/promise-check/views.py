@@ -17,7 +17,7 @@ MAX_WAIT_MARGIN_MILLIS = 2000
 # From rules version 4, the least time from the deadline to the window's end, unless the audience is the home alone.
 MIN_DELIVERY_SECONDS = 7
 SUMMARY_FIELDS = ("status", "committed_kw", "abort_reason", "shortfall_kw", "decided_at")
-TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh")
+TERMS_FIELDS = ("resource", "kw", "escrow", "condition", "replaces", "min_kw", "price_per_mwh", "standby")
 ACKNOWLEDGED_STATUSES = ("ACCEPTED", "WITHDRAWN")
 
 

@@ -100,6 +100,7 @@ decode_pledge_terms = create_decoder(
         5: ("replaces", bytes.decode),
         6: ("min_kw", int),
         7: ("price_per_mwh", decode_zigzag),
+        8: ("standby", bool),
     }
 )
 decode_outcome_summary = create_decoder(

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
+from urllib.parse import urlencode
 
 from client import UNKNOWN_RESULT_STATUSES, format_time, is_name_bound
 from identifiers import get_organization_id, get_pledge_path
@@ -410,9 +411,14 @@ class Workload:
         if random.random() < 0.2:
             self.read_resource(self.client.call_once, resource_id)
 
-    def read_feed_page(self, call, operation, organization_id, cursor, **options):
-        path = "/v1/effects?include_warnings=true" + (f"&after={cursor}" if cursor else "")
-        entry = call(operation, organization_id, "GET", path, None, self.agent_tokens[organization_id], **options)
+    def read_feed_page(self, call, operation, organization_id, cursor, replica_id=None):
+        cluster = self.client.cluster
+        replica_id = replica_id or random.choice(list(cluster.organizations[organization_id].replica_urls))
+        # Release 0.3.0 refuses `include_warnings`.
+        has_warnings = (cluster.get_max_rules_version(organization_id, replica_id) or 0) >= 4
+        query = ({"include_warnings": "true"} if has_warnings else {}) | ({"after": cursor} if cursor else {})
+        path = f"/v1/effects?{urlencode(query)}"
+        entry = call(operation, organization_id, "GET", path, None, self.agent_tokens[organization_id], replica_id)
         return entry["response"].get("effects", []), entry["response"].get("next_cursor", cursor)
 
     def follow_feed(self, organization_id, is_finished):
