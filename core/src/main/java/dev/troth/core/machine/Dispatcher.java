@@ -102,9 +102,11 @@ final class Dispatcher {
             exchangeLocalMessages();
         } else {
             actors.rounds.getCommonDeadlines().advanceTime(actors.log.getTimeMillis(), actors.probes);
-            fireRoundTimers(cancelledPledgeCount);
+            long remainingWork = fireRoundTimers(cancelledPledgeCount);
             if (actors.rounds.yieldGrants()) {
                 exchangeLocalMessages();
+                // The reports of the home's own resources have woken rounds.
+                fireWaves(remainingWork);
             }
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
             actors.probes.getRefresher().sendDueProbes();
@@ -115,15 +117,12 @@ final class Dispatcher {
         actors.escrow.pruneCommitments();
     }
 
-    /** Fires timers in waves, so that a resource sees all the requests of a wave before it grants any. */
-    private void fireRoundTimers(long cancelledPledgeCount) {
+    /** Returns the unused work, without that for a common deadline. */
+    private long fireRoundTimers(long cancelledPledgeCount) {
         long baseWork = input.getTimerWork();
-        long remainingWork = baseWork + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount;
-        while (remainingWork > 0 && hasDueRound()) {
-            remainingWork -= actors.rounds.getScheduler().fireTimers(remainingWork);
-            exchangeLocalMessages();
-        }
-        remainingWork += Integer.toUnsignedLong(input.block.getCommonDeadlineWork());
+        long unusedWork =
+                fireWaves(baseWork + TIMER_WORK_PER_INPUT * input.countOffersAndCommands() - cancelledPledgeCount);
+        long remainingWork = unusedWork + Integer.toUnsignedLong(input.block.getCommonDeadlineWork());
         while (remainingWork > 0
                 && hasDueRound()
                 && actors.rounds.getCommonDeadlines().hasPendingRounds()
@@ -135,6 +134,17 @@ final class Dispatcher {
             actors.rounds.getScheduler().fireRecentTimers(baseWork);
             exchangeLocalMessages();
         }
+        return unusedWork;
+    }
+
+    /** A resource sees all the requests of a wave of timers before it grants any. Returns the unused work. */
+    private long fireWaves(long workLimit) {
+        long remainingWork = workLimit;
+        while (remainingWork > 0 && hasDueRound()) {
+            remainingWork -= actors.rounds.getScheduler().fireTimers(remainingWork);
+            exchangeLocalMessages();
+        }
+        return remainingWork;
     }
 
     private boolean hasDueRound() {

@@ -7,6 +7,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundEvent;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Irregular chains of one home's rounds, in which an outage or a cancellation can make a prediction wrong. */
 class RandomChainTest {
@@ -85,6 +88,17 @@ class RandomChainTest {
             }
         });
         assertThat(yieldingRunCount).hasValueGreaterThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4_849, 5_269, 7_893})
+    void resumesAParkedRoundInTheBlockOfAYieldAtTheHome(long seed) throws VerificationException {
+        var workload = new Workload(seed);
+        workload.openRounds();
+        workload.injectFault();
+        workload.federation.runFor(60_000);
+
+        Promises.checkAll(workload.federation);
     }
 
     /** The home predicts that a round of the silent owner finalizes, so its neighbors yield to the wrong rounds. */
