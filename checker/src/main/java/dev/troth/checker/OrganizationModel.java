@@ -216,6 +216,8 @@ final class OrganizationModel {
             participation.updateWarningReasons(block.getHeight());
         } else if (event.hasClosingObserved()) {
             participation.closed = true;
+        } else if (event.hasNoticeReceived()) {
+            participation.loggedRemainingKw = event.getNoticeReceived().getRemainingKw();
         } else if (event.hasWarningReceived()) {
             participation.applyWarning(event.getWarningReceived(), block.getHeight());
         } else if (event.hasConditionalKwReceived() || event.hasUnconditionalKwCancelled()) {

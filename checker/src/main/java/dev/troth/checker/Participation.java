@@ -32,6 +32,9 @@ final class Participation {
     /** The {@code remaining_kw} of each Notice, in order. */
     final List<Long> remainingAmountsKw = new ArrayList<>(0);
 
+    /** That of the last Notice in the order of the events. {@link #remainingAmountsKw} grows only at a block's end. */
+    long loggedRemainingKw = Long.MAX_VALUE;
+
     final List<Warning> warnings = new ArrayList<>(0);
     boolean homeUnreachable;
     final SortedSet<String> abandonedBy = new TreeSet<>();
@@ -104,10 +107,7 @@ final class Participation {
             long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();
             long assuredKw = Math.max(0, warning.getAssuredKw() - (countsCancelledEffect ? cancelledKw : 0));
             feedTotals.add(Warning.newBuilder()
-                    .setAssuredKw(
-                            remainingAmountsKw.isEmpty()
-                                    ? assuredKw
-                                    : Math.min(assuredKw, remainingAmountsKw.getLast()))
+                    .setAssuredKw(Math.min(assuredKw, loggedRemainingKw))
                     .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
                     .build());
         }

@@ -40,6 +40,16 @@ class RandomContingencyTest {
         });
     }
 
+    @Test
+    void acceptsAWarningThatFollowsANoticeInOneBlock() {
+        var workload = new ContingencyWorkload(3_549);
+        workload.run();
+
+        assertThat(Promises.checkHistory(workload.federation, UnaryOperator.identity())
+                        .violations())
+                .isEmpty();
+    }
+
     private static void checkSeeds(LongFunction<ContingencyWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         Seeds.checkAll(100, seed -> {
