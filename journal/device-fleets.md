@@ -62,7 +62,29 @@ The share is now the sum of the real charges (`SubjectShareTest`).
 | A round of 100,000 pledges, deadline-to-effect, ms | 432 | 960 |
 | The slowest other pledge meanwhile, ms | 410 | 752 |
 
-The full size has not run. By the charges, the full size needs `pledge_memory_gib` 3.
+## The full size
+
+It needs `pledge_memory_gib` 3. Six replicas with 8 GiB and the driver shared 8 cores of a host with a load average of 85 to 170. No replica exited in any run.
+
+The first complete attempt failed with a late pledge, sent 3 s after the large round's deadline to a round that closed 17 s later. The first guess was the feed's cache of one decoded chunk, which a profile did not show.
+It showed the checkpoint after the outcome: a million resources, their commitments and the pledge pages, hashed on one thread for 21 s. The next checkpoint block needs that digest, and came after 6 s, or at once after an election,
+of which that run had two. The owner then certified nothing, and withheld even the effects of reads that had observed a later block.
+
+`CheckpointPacer` now waits 30 µs for each source of a pending checkpoint, also in a new term, and while the last checkpoint is not certified. 4 MiB of input end the wait, which bounds the changes in memory.
+
+| Round of 1 million, one run each | Before, after 1 quarter hour | After, after 96 |
+| --- | --- | --- |
+| Deadline-to-effect, ms | 28,009 | 4,189 |
+| Another round's acknowledgement, p50 and maximum, ms | 24,755 and 29,635 | 21 and 3,873 |
+
+The benchmark had a fault too. It set each deadline from the previous round's rate, with 5 s to spare, and a saturated store delays pledges for longer. It now spares 20 s, keeps at most 1.5 million of the day's pledges open,
+and reports a slow probe as a latency. That also gives the store time before the agents' round: with the old margin their last effect took 10,950 ms, probably behind the day's checkpoints.
+An earlier failure on an idle machine left no message. It may have been either fault, or the former limit of 600,000 pledges a round.
+
+Still open:
+
+- Beyond 4 MiB of input the stall returns. The digest reads each previous row with a single `get`, and could hash in parallel.
+- The outcome's block takes 3.5 s. `PruningScheduler.scheduleTimer` is a quarter of it.
 
 ## The charges and the heap
 
