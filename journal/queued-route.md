@@ -19,4 +19,6 @@ At six times the link's rate, two heartbeats take over a second, which is why th
 Ticks cost about 130 ms. They were chosen because the monotonic clock takes a backlog of the receiving thread for a queue, and an overloaded leader would then double all its incoming streams.
 For the same reason one gap counts for at most 100 ms, and a stream above 512 KiB/s gets no such standby. If the standby fails, the link is probably shared, and the next trial waits as before.
 
+With 4 organizations of 3 replicas on 4 saturated cores (6,000 pledges/s offered for 12 s, 1,825 late), the detector found no queue, in one run.
+
 **Not measured:** needless standbys with 60 organizations, and this fault on real processes. Test: `QueuedRouteTest`.
