@@ -117,12 +117,15 @@ def check_retirements(history: DispatchHistory) -> Iterator[str]:
     for log in history.logs.values():
         yield from find_unreported_abandonments(history, log)
     for entry in history.get_successes("read_abandoned_hold"):
-        pledge, holders = history.final_pledges[entry["pledge"]], entry["response"].get("holders", [])
-        is_prunable = entry["received_at"] > parse_window(history.round_terms[pledge["round_id"]]["window"])[1]
-        if (
-            not is_prunable
-            and sum(each["kw"] for each in holders if each["round_id"] == pledge["round_id"]) < pledge["kw"]
-        ):
+        pledge = history.final_pledges[entry["pledge"]]
+        window = parse_window(history.round_terms[pledge["round_id"]]["window"])
+        # A resource names only some of the rounds of one window, and sums the others in a holder without a round.
+        consumed_kw = sum(
+            each["kw"]
+            for each in entry["response"].get("holders", [])
+            if each.get("round_id", pledge["round_id"]) == pledge["round_id"] and parse_window(each["window"]) == window
+        )
+        if consumed_kw < pledge["kw"] and entry["received_at"] < window[1]:
             yield f"the hold of the abandoned {entry['pledge']} was released"
     for entry in (each for each in history.get_successes("read_status") if each.get("final")):
         states = {each["id"]: each["state"] for each in entry["response"].get("retirements", [])}

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 
 from client import UNKNOWN_RESULT_STATUSES, parse_time
 from dispatch_history import CANCELLING_REASONS, DispatchHistory, HomeState, RoundLog
@@ -81,6 +82,23 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
             yield f"{log.id} called price_per_mwh={highest_price} before the cheaper {pledge_id}"
 
 
+def find_missing_calls(history: DispatchHistory, log: RoundLog) -> Iterator[str]:
+    """Without a fault the running clock is block time, so silence follows from the times alone."""
+    silence_times = {key: each + get_silence_seconds(log, each) for key, each in log.states[-1].sent_times.items()}
+    # Under `max_kw`, a call waits for the answers to probes.
+    awaited_ids = log.terms["audience"] if "max_kw" in log.terms else [log.home_id]
+    for time in {*silence_times.values(), *(after.time for _, _, after in log.list_steps("notice_sent"))}:
+        due_time = time + DELIVERY_SECONDS
+        state, later = log.get_state(time), replace(log.get_state(due_time), time=due_time)
+        silent_ids = [key for key in state.members.keys() - later.acknowledged if silence_times[key] <= time]
+        unused_ids = sorted(set(list_fitting_standby(log, state)).intersection(list_fitting_standby(log, later)))
+        is_needed = (
+            state.members == later.members and get_total_kw(state.solve_without(silent_ids)) < log.terms["target_kw"]
+        )
+        if is_needed and unused_ids and not history.list_faults(awaited_ids, log.states[0].time, due_time):
+            yield f"{log.id} misses its target at {time:.3f} without the silent {silent_ids}, but did not call {unused_ids}"
+
+
 def check_standby(history: DispatchHistory) -> Iterator[str]:
     """The home retains the cheapest consenting surplus, calls it exactly when it is needed, and holds it until the end."""
     for log in history.logs.values():
@@ -88,8 +106,9 @@ def check_standby(history: DispatchHistory) -> Iterator[str]:
         target_kw = log.terms["target_kw"]
         for event, before, after in log.list_steps("standby_called"):
             yield from find_call_errors(log, event["standby_called"], before, after)
-        for _, _, after in log.list_steps("notice_sent"):
-            if get_total_kw(after.solve_without()) < target_kw and (unused_ids := list_fitting_standby(log, after)):
+        for _, before, after in log.list_steps("notice_sent"):
+            # Standby that fits only once the notice has cancelled other effects must follow it, which `find_missing_calls` requires.
+            if get_total_kw(after.solve_without()) < target_kw and (unused_ids := list_fitting_standby(log, before)):
                 yield f"{log.id} reported its target as lost at {after.time}, but did not call {unused_ids}"
         for _, before, after in log.list_steps("standby_released"):
             if after.time < get_call_limit(log, before):
@@ -98,20 +117,7 @@ def check_standby(history: DispatchHistory) -> Iterator[str]:
             for pledge_id in log.get_ids(event["acknowledgement_overdue"]["numbers"]):
                 if after.time < log.states[0].time + get_silence_seconds(log, after.sent_times[pledge_id]) - 0.002:
                     yield f"{pledge_id} counts as silent at {after.time}, before its timeout"
-        # Without a fault the running clock is block time, so silence follows from the times alone.
-        last_time = get_call_limit(log, log.states[-1]) - 0.001
-        if last_time > log.states[0].time and not history.list_faults([log.home_id], log.states[0].time, last_time):
-            state = log.get_state(last_time - DELIVERY_SECONDS)
-            silent_ids = [
-                key
-                for key, sent_time in state.sent_times.items()
-                if key not in log.get_state(last_time).acknowledged
-                if sent_time + get_silence_seconds(log, sent_time) < last_time - DELIVERY_SECONDS
-            ]
-            unused_ids = list_fitting_standby(log, log.get_state(last_time))
-            is_unchanged = state.members == log.get_state(last_time).members
-            if unused_ids and is_unchanged and get_total_kw(state.solve_without(silent_ids)) < target_kw:
-                yield f"{log.id} misses its target without the silent {silent_ids}, but did not call {unused_ids}"
+        yield from find_missing_calls(history, log)
 
 
 def get_acknowledgement_seconds(log: RoundLog) -> float:
