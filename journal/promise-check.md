@@ -301,3 +301,48 @@ separately, and both occurred:
 The run had no change of members, earlier release, backup, overload, SDK or OpenADR adapter.
 
 Only version 1 has run on separate machines.
+
+## Release 0.4.0
+
+A model that wrote none of the product added what the check lacked: agents whose windows pass, the options of version 4, a retirement, and
+one script that runs an upgrade and every kind of fault on one machine.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Extend the existing rounds, or add others | A second recorder and checker, with their own agents and resources | The 36 existing checks assume that a disposition never changes. They stay as strict |
+| How to judge a time limit under faults | Count only the time in which the feed answered | Nearly every round overlaps a fault. Skipping those left the check of silence without a case, which a planted error showed |
+| When a plant acts | From its confirmed acknowledgement until it reads a cancellation or trips | That is what the manual tells agents. A silent plant then never acts, which is the worst case |
+| How to lose an organization | Cut it off and keep it running | A stopped one would hide what it decided |
+| How to upgrade | Beside the faults of links and clocks | In a phase of its own, the upgrade took 250 s on a busy machine and left no time for faults |
+
+### What it found
+
+| Finding | Cause |
+| --- | --- |
+| The first two upgraded replicas halted as diverged, and no loaded log of 0.3.0 replayed | A longer lead for early requests applied to rounds of every version. `ReleasedOutputTest` fails on it too, but had not run yet. It now applies only to version 4 |
+| `troth audit cross-check` called a correct log invalid | Under `max_kw`, the notice waits for a probe of the standby's owners. The audit expected it in the decline's block. The logs of both failing runs had such a round, and the second verifies after the fix |
+
+### Mistakes in the check
+
+- `requires_pledge` asks for the named pledge's `min_kw`, and not its `kw`. That caused most of 91 false violations in the first run.
+- A declined standby pledge keeps the disposition `STANDBY`, because no release follows.
+- A cheap standby pledge can need a dearer one, so more than `standby_kw` can be retained.
+- Standby can exceed `max_kw` beside an effect whose condition it would restore. The home then cancels that effect and calls afterwards.
+- A pledge that is pending when its home is retired gets a 409, although that home may have accepted it and lists it. Promise 6 is about its effect,
+  so the check requires that it has none and is `ABANDONED`.
+
+### Result
+
+One run was at `623f3827`, on 8 cores of a shared machine at a load average above 100. It had 14 replicas, an upgrade from 843f1749, 94 faults,
+5 state transfers, 29 offloaded segments and a retirement. The corrected checkers found only the audit's error above in 2,295 rounds. The benchmark's checker found none in 298,589 pledges.
+
+| Finalized dispatch rounds | Count |
+| --- | --- |
+| All | 938 |
+| Half-executed | 192. The workload makes plants fail in half of the rounds |
+| Of those, by an outage alone | 11 |
+| Without a warning: rules version 3, during the upgrade | 11 |
+| Without a warning: the plant's own organization did not answer | 8 |
+| Without a warning: a plant tripped while its organization had no power | 1, for 8.75 s |
+
+The last two rows are limits of the design. No warning reaches an agent whose organization is down, and the home cannot report a decline that it has not received.

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
+from bundles import select_events_before
 from dispatch_checks import check_dispatch_effects, check_dispatch_liveness, check_dispatch_outcomes, check_retirements
 from dispatch_history import DispatchHistory
 from half_execution import describe_half_executions
@@ -79,8 +80,9 @@ def register_contingency_errors() -> None:
     @plant_history_error(check_standby)
     def ignore_silence(history: DispatchHistory) -> None:
         for events in history.valid_bundles.values():
-            if not any(each.get("effect_reported", {}).get("response") == "DECLINED" for each in events):
-                events[:] = [each for each in events if each.keys().isdisjoint({"standby_called", "notice_sent"})]
+            index = len(select_events_before(events, "acknowledgement_overdue"))
+            kinds = {"acknowledgement_overdue", "standby_called", "notice_sent"}
+            events[index:] = [each for each in events[index:] if each.keys().isdisjoint(kinds)]
 
     @plant_history_error(check_standby)
     def call_standby_without_cause(history: DispatchHistory) -> None:

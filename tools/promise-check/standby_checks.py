@@ -1,5 +1,6 @@
 """Checks what docs/standby.md promises of standby, hard limits, stand-downs and acknowledgement deadlines."""
 
+import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import replace
@@ -82,20 +83,33 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
             yield f"{log.id} called price_per_mwh={highest_price} before the cheaper {pledge_id}"
 
 
+def find_served_time(history: DispatchHistory, log: RoundLog, start: float, seconds: float) -> float:
+    """Returns when the home's feed has answered for `seconds` since `start`. Its running clock has advanced as far."""
+    pages, served_seconds = history.list_pages(log.home_id, start, log.end), 0.0
+    for first, second in itertools.pairwise(pages):
+        served_seconds += compute_served_seconds([first, second])
+        if served_seconds > seconds:
+            return second["sent_at"]
+    return log.end
+
+
 def find_missing_calls(history: DispatchHistory, log: RoundLog) -> Iterator[str]:
-    """Without a fault the running clock is block time, so silence follows from the times alone."""
-    silence_times = {key: each + get_silence_seconds(log, each) for key, each in log.states[-1].sent_times.items()}
-    # Under `max_kw`, a call waits for the answers to probes.
-    awaited_ids = log.terms["audience"] if "max_kw" in log.terms else [log.home_id]
+    """A call is due `DELIVERY_SECONDS` after a notice or a timeout, which this derives from the times alone."""
+    silence_times = {
+        key: find_served_time(history, log, each, get_silence_seconds(log, each))
+        for key, each in log.states[-1].sent_times.items()
+    }
     for time in {*silence_times.values(), *(after.time for _, _, after in log.list_steps("notice_sent"))}:
-        due_time = time + DELIVERY_SECONDS
+        due_time = find_served_time(history, log, time, DELIVERY_SECONDS)
         state, later = log.get_state(time), replace(log.get_state(due_time), time=due_time)
         silent_ids = [key for key in state.members.keys() - later.acknowledged if silence_times[key] <= time]
         unused_ids = sorted(set(list_fitting_standby(log, state)).intersection(list_fitting_standby(log, later)))
         is_needed = (
             state.members == later.members and get_total_kw(state.solve_without(silent_ids)) < log.terms["target_kw"]
         )
-        if is_needed and unused_ids and not history.list_faults(awaited_ids, log.states[0].time, due_time):
+        # Under `max_kw`, a call waits for a round trip, which an outage of an owner lengthens.
+        may_wait = "max_kw" in log.terms and history.list_faults(log.terms["audience"], time, due_time)
+        if is_needed and unused_ids and not may_wait:
             yield f"{log.id} misses its target at {time:.3f} without the silent {silent_ids}, but did not call {unused_ids}"
 
 
@@ -117,7 +131,8 @@ def check_standby(history: DispatchHistory) -> Iterator[str]:
             for pledge_id in log.get_ids(event["acknowledgement_overdue"]["numbers"]):
                 if after.time < log.states[0].time + get_silence_seconds(log, after.sent_times[pledge_id]) - 0.002:
                     yield f"{pledge_id} counts as silent at {after.time}, before its timeout"
-        yield from find_missing_calls(history, log)
+        if log.states[0].standby:
+            yield from find_missing_calls(history, log)
 
 
 def get_acknowledgement_seconds(log: RoundLog) -> float:
