@@ -107,7 +107,17 @@ Each probe now has its own start of waiting. The checker had the same formula, a
 
 Of the first sweep's runs, 363 are half-executed only in version 4, and 463 only in version 3. Of the second's, 41 and 25.
 
-No random workload found the three bugs of the last review:
+The random workloads ran with `-Dtroth.core.seeds=10000`:
+
+| Workload | Failed seeds | Cause |
+| --- | --- | --- |
+| `RandomClosingTest`: plain, at common deadlines, and with postponed rounds | 0 in each | |
+| `RandomChainTest` | 3 | The product. A yield on the home's own resource woke a parked round after the block's timers, so it resumed one block late. The block now evaluates it |
+| `RandomContingencyTest`: plain, and with postponed rounds | 1 in each | The checker. It applied a notice at its block's end, after a warning that followed the notice |
+
+The failed seeds now pass, and are tests. The sweeps and the closing workloads ran before the fix of the yield, which acts only in a block in which a round yields. The other random workloads have no such run.
+
+No random workload found these three bugs:
 
 | Bug | Found by |
 | --- | --- |

@@ -23,7 +23,7 @@ returns from an outage would otherwise find everyone silent. It is logged as an 
 ## The sweep
 
 `OptionSweepTest` injects one decline, partition or pause before each block of a round in which two plants meet the target and a third is surplus.
-The two are unconditional, need the total, or name each other. Each option ran the same 5,655 cases:
+The two are unconditional, need the total, or name each other. Each option ran the same 5,655 cases, and release 0.4.0 gives these counts:
 
 | Option | Delivered | No plant acts | Half-executed after a decline | After an outage | Of these, without warning |
 | --- | --- | --- | --- | --- | --- |
