@@ -132,4 +132,26 @@ Times are p50 / p90 / p99 in ms. One combination's p99 varied between 160 and 54
 
 **Questions.** Where does the final commit stand beside 0.3.0 on the same machines? Do 50,000 rounds close? Do autogroups explain the starved fold?
 
+[performance.md](../docs/performance.md#sixty-organizations-on-separate-machines) has every run of 57f87f9e. Two sets of machines ran at once to save time, which may have added to their hosts' contention.
+
+| p50 / p99, ms | Decision | Transit | Participant's block to the driver |
+| --- | --- | --- | --- |
+| 12,500 rounds, 0.3.0 | 1,990 / 5,321, 892 / 5,770, 896 / 5,272 | 251 / 1,537, 303 / 1,939, 389 / 1,387 | 1,526 / 2,121, 1,647 / 3,073, 2,177 / 2,613 |
+| 57f87f9e, the two checked runs | 3 / 530, 21 / 1,957 | 216 / 1,306, 234 / 1,526 | 902 / 3,638, 2,405 / 2,931 |
+| Without autogroups | 21 / 696 | 223 / 1,481 | 1,028 / 1,102 |
+| 5,560/s, 0.3.0 | 44 / 276, 28 / 196, 27 / 329 | 86 / 378, 49 / 150, 66 / 347 | 67 / 200, 290 / 1,655, 75 / 273 |
+| 57f87f9e | 15 / 263, 12 / 221, 14 / 376 | 89 / 452, 74 / 301, 66 / 416 | 95 / 324, 80 / 308, 172 / 580 |
+| Without autogroups | 1 / 132 | 61 / 205 | 42 / 139 |
+
+- **The home's collapse is gone, and the participant's side remains.** In each checked run, at least 122 of the 125 slowest rounds ended at one organization: the 21st, the first and the fourth.
+  So one slow replica, as much as the busiest fold, sets the p99.
+- **The steady load shows no gain, and the quarter less CPU did not appear.** Commit 0b25aed7 had about 320 ms on other machines. The warm-up is one probable cause: it had finished after 92 s,
+  and now outlasted the benchmark's 2 minutes in every start. In the last two starts it took 64 to 569 s, with a median of 99 and a 90th percentile of 192. It sleeps when it waits for a core,
+  but its compilations do not. **I did not measure what the new warm-up costs,** and should have. A shorter one is the next thing to try.
+- Without autogroups, both p99s were the best of the four runs. That is one run, so it proves nothing yet. Starting a host's replicas in one session would need no setting.
+- **50,000 rounds:** half of the homes' outcomes were seen within 8.7 s, but for over half of the rounds some participant had reported nothing when the driver gave up after 38 s. All 210 replicas still ran.
+  The cause was not examined, and no test reproduces it.
+- **One replica of the second organization exited** during the second steady run. The next start deleted its log. A later series should keep every log.
+- **A mistake:** the lead of 11/8 also changed the blocks of rules versions 2 and 3, so released logs failed to replay. `ReleasedOutputTest` shows that, but my run had timed out before it. Commit bd376240 keeps 9/8 for them.
+
 [closing-trace.md](closing-trace.md) has the figures of 0.1.0 and 0.2.0, on 560 cores.
