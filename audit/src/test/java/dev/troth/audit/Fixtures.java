@@ -1,6 +1,8 @@
 package dev.troth.audit;
 
+import dev.troth.audit.history.HistoryIndexer;
 import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.proto.ArchivedBlock;
@@ -18,6 +20,9 @@ public final class Fixtures {
     public static final Path BUNDLE_FILE = DIRECTORY.resolve("evening-peak.bundle");
     public static final Path PLEDGE_FILE = DIRECTORY.resolve("pledge.json");
     static final Path CLOSING_DIRECTORY = DIRECTORY.resolveSibling("rules-1-closing");
+    public static final Path CONTINGENCY_DIRECTORY = DIRECTORY.resolveSibling("rules-4-contingency");
+    static final Path PARTICIPANT_BUNDLE_FILE = CONTINGENCY_DIRECTORY.resolve("covered.participant");
+    public static final Path HISTORY_INDEX_FILE = CONTINGENCY_DIRECTORY.resolve("c.index");
 
     private Fixtures() {}
 
@@ -43,7 +48,7 @@ public final class Fixtures {
     }
 
     /** Skips a directory that exists, because released fixtures never change. */
-    static void writeMissingFixtures() throws IOException {
+    static void writeMissingFixtures() throws IOException, VerificationException {
         if (Files.notExists(DIRECTORY)) {
             ScriptedFederation history = ScriptedFederation.run();
             writeHistory(DIRECTORY, history, ScriptedFederation.FINALIZED_ROUND);
@@ -59,6 +64,22 @@ public final class Fixtures {
         }
         writeMissingFixtures(Rules.VERSION_1, Rules.VERSION_2);
         writeMissingFixtures(Rules.VERSION_2, Rules.VERSION_3);
+        writeMissingFixtures(Rules.VERSION_3, Rules.VERSION_4);
+        if (Files.notExists(CONTINGENCY_DIRECTORY)) {
+            ContingencyHistory history = ContingencyHistory.run();
+            writeHistory(
+                    CONTINGENCY_DIRECTORY, history, ContingencyHistory.COVERED_ROUND, ContingencyHistory.SILENT_ROUND);
+            Files.write(
+                    PARTICIPANT_BUNDLE_FILE,
+                    history.c
+                            .exportAsParticipant(ContingencyHistory.COVERED_ROUND)
+                            .toByteArray());
+            HistoryIndexer.updateIndex(
+                    HISTORY_INDEX_FILE,
+                    history.getFederation(),
+                    history.c::readBlock,
+                    history.c.getBlocks().size());
+        }
     }
 
     private static void writeMissingFixtures(Rules previousRules, Rules rules) throws IOException {

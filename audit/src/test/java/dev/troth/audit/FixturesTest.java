@@ -9,6 +9,9 @@ import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.crosslog.CrossLogAudit;
 import dev.troth.audit.crosslog.OrganizationLog;
+import dev.troth.audit.explain.ParticipationExplainer;
+import dev.troth.audit.participant.ParticipantVerifier;
+import dev.troth.audit.participant.VerifiedParticipation;
 import dev.troth.audit.receipt.ReceiptFiles;
 import dev.troth.audit.replay.ArchiveReplay;
 import dev.troth.core.store.MemoryStateStore;
@@ -24,6 +27,7 @@ import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import java.io.IOException;
@@ -44,7 +48,7 @@ class FixturesTest {
     private final Set<Object> observed = new HashSet<>();
 
     @BeforeAll
-    static void writeFixturesOnRequest() throws IOException {
+    static void writeFixturesOnRequest() throws IOException, VerificationException {
         if (Boolean.getBoolean("troth.fixtures.write")) {
             Fixtures.writeMissingFixtures();
         }
@@ -72,7 +76,11 @@ class FixturesTest {
         "rules-1-to-2, 12, 17, 3, 4",
         "rules-3, 12, 14, 3, 5",
         "rules-3-closing, 10, 9, 0, 2",
-        "rules-2-to-3, 12, 14, 3, 4"
+        "rules-2-to-3, 12, 14, 3, 4",
+        "rules-4, 12, 14, 3, 5",
+        "rules-4-closing, 10, 9, 0, 2",
+        "rules-3-to-4, 12, 14, 3, 4",
+        "rules-4-contingency, 2, 3, 0, 2"
     })
     void auditsTheArchivesAndBundlesOfLaterVersions(
             String name, int roundCount, int effectCount, int unissuedCount, int bundleCount) throws Exception {
@@ -91,6 +99,31 @@ class FixturesTest {
         }
         assertThat(auditArchives(directory))
                 .isEqualTo(new CrossLogAudit.Report(roundCount, effectCount, unissuedCount, 0, List.of(), List.of()));
+    }
+
+    @Test
+    void holdsTheEventsThatFollowADecisionOfVersion4() throws VerificationException {
+        auditArchives(Fixtures.CONTINGENCY_DIRECTORY);
+
+        assertThat(observed)
+                .contains(
+                        RoundEvent.KindCase.STANDBY_CALLED,
+                        RoundEvent.KindCase.WARNING_SENT,
+                        RoundEvent.KindCase.ACKNOWLEDGEMENT_TIMED_OUT,
+                        EscrowEvent.KindCase.GRANT_REPORTED,
+                        EscrowEvent.KindCase.DELIVERY_REPORTED);
+    }
+
+    @Test
+    void verifiesAParticipantsBundle() throws Exception {
+        VerifiedParticipation verified = ParticipantVerifier.verify(
+                Fixtures.readFederation(Fixtures.CONTINGENCY_DIRECTORY),
+                ByteString.copyFrom(Files.readAllBytes(Fixtures.PARTICIPANT_BUNDLE_FILE)));
+
+        assertThat(verified.disagreements()).isEmpty();
+        assertThat(ParticipationExplainer.explain(verified).getPledgesList())
+                .extracting(PledgeExplanation::getCommittedKw)
+                .containsExactly(40L, 0L);
     }
 
     @Test

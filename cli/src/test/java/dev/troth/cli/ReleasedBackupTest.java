@@ -24,7 +24,9 @@ class ReleasedBackupTest {
         "0.2.0, 27, bf42c6dcf44b0ebce32dd2eb5368a885fe536f4b3b2c068b6604d7c31aecee77,"
                 + " b8df0858283679906fa1dfe2026d17e56ef194fd85ce1382bbc0cc4b3d027596",
         "0.3.0, 29, 2c00e07c972580dc8285a8a4287f392c3098d5cc81fdd4ce646e0384e340048f,"
-                + " 2913ae3b2602b657d4d546a3835bf22a65451b60e868612fa3aae03606c84b0c"
+                + " 2913ae3b2602b657d4d546a3835bf22a65451b60e868612fa3aae03606c84b0c",
+        "0.4.0, 12, 5f6e46ef0a503e7a44487c6706d35b040ce3f81919bb26c76099e93c36145d74,"
+                + " c3faba76062fb085362381530ad0a33cd99d2347d8fb68e2e290e400e94d9bd5"
     })
     void restoresAndReplaysToTheStateThatTheReleaseComputed(
             String release, int blockCount, String headerHash, String stateDigest, @TempDir Path directory)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.audit.DeliveryHistory;
+import dev.troth.audit.Fixtures;
 import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedHistory;
 import dev.troth.audit.ScriptedOrganization;
@@ -82,6 +83,16 @@ class HistoryIndexTest {
             }
         }
         assertThat(observed).contains("REFUSED", "WITHDRAWN", "COMMITTED", "CONDITION_UNMET", "DECLINED", "EXPIRED");
+    }
+
+    @Test
+    void readsTheIndexOfRelease040() throws Exception {
+        Files.copy(Fixtures.HISTORY_INDEX_FILE, getFile());
+
+        assertThat(query((queries, csv) -> queries.writePledges(null, null, csv)))
+                .filteredOn(row -> row.get("disposition").equals("COMMITTED"))
+                .map(row -> select(row, "pledge_id", "committed_kw", "price_per_mwh", "delivered_kwh"))
+                .containsExactly(List.of("c:standby-5", "40", "5", "1"));
     }
 
     @Test

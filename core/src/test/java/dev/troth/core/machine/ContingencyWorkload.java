@@ -58,9 +58,12 @@ final class ContingencyWorkload {
     }
 
     ContingencyWorkload(long seed, EscrowLimits limits) {
+        this(seed, Rules.NEWEST, limits);
+    }
+
+    ContingencyWorkload(long seed, Rules rules, EscrowLimits limits) {
         random = new SplittableRandom(seed);
-        federation =
-                new TestFederation(random.nextLong(), Rules.NEWEST, limits, ORGANIZATION_IDS.toArray(String[]::new));
+        federation = new TestFederation(random.nextLong(), rules, limits, ORGANIZATION_IDS.toArray(String[]::new));
     }
 
     void run() {

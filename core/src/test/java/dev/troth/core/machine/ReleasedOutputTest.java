@@ -2,6 +2,7 @@ package dev.troth.core.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import java.util.SplittableRandom;
@@ -13,13 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A released rules version gives the same events, messages and rows as the release that computed the expected checksums:
- * 0.1.0 for version 1, 0.2.0 for 2, and 0.3.0 for 3. Other output for the same blocks needs a new rules version.
+ * 0.1.0 for version 1, 0.2.0 for 2, 0.3.0 for 3, and 0.4.0 for 4. Other output for the same blocks needs a new rules version.
  */
 class ReleasedOutputTest {
     private static final int SEED_COUNT = 150;
 
     @ParameterizedTest
-    @CsvSource({"VERSION_1, 0", "VERSION_2, 19", "VERSION_3, 48"})
+    @CsvSource({"VERSION_1, 0", "VERSION_2, 19", "VERSION_3, 48", "VERSION_4, 68"})
     void keepsTheFeaturesOfTheRelease(Rules rules, int featureCount) {
         assertThat(Feature.values()).filteredOn(rules::has).hasSize(featureCount);
     }
@@ -155,6 +156,41 @@ class ReleasedOutputTest {
                     return workload.federation;
                 }))
                 .isEqualTo(-1310406846222268384L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "VERSION_4, false, 5035647068885296460",
+        "VERSION_4, true, 895797675658636086",
+        "VERSION_3, false, -6427328758524226105"
+    })
+    void matchesUpToVersion4(Rules initialRules, boolean faulty, long expected) {
+        long contended = computeChecksum(seed -> {
+            RandomWorkload workload = new RandomWorkload(seed, initialRules);
+            return runUpTo(Rules.VERSION_4, seed, workload.federation, faulty, workload::run);
+        });
+        long irregular = computeChecksum(seed -> {
+            IrregularWorkload workload = new IrregularWorkload(seed, initialRules);
+            return runUpTo(Rules.VERSION_4, seed, workload.federation, /* faulty= */ false, workload::run);
+        });
+        long disrupted = computeChecksum(seed -> {
+            DisruptedWorkload workload = new DisruptedWorkload(seed, initialRules);
+            return runUpTo(Rules.VERSION_4, seed, workload.federation, faulty, workload::run);
+        });
+
+        assertThat(contended ^ irregular ^ disrupted).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 6613786803386279221", "true, 425767332422630682"})
+    void matchesVersion4AfterTheDecision(boolean burstLimits, long expected) {
+        assertThat(computeChecksum(seed -> {
+                    var workload = new ContingencyWorkload(
+                            seed, Rules.VERSION_4, burstLimits ? TestFederation.BURST_LIMITS : EscrowLimits.DEFAULT);
+                    workload.run();
+                    return workload.federation;
+                }))
+                .isEqualTo(expected);
     }
 
     private static TestFederation runUpTo(

@@ -47,6 +47,12 @@ final class WireSchemaTest {
         assertMatchesResource(describeInputs(Rules.VERSION_3), "version-3-inputs.txt");
     }
 
+    /** The resource lists the schema of release 0.4.0. */
+    @Test
+    void inputsOfVersion4HaveTheFieldsOfTheRelease() throws IOException {
+        assertMatchesResource(describeInputs(Rules.VERSION_4), "version-4-inputs.txt");
+    }
+
     private static SortedMap<String, String> describeInputs(Rules rules) {
         SortedMap<String, String> types = new TreeMap<>();
         describeType(Block.getDescriptor(), rules, types);

@@ -70,7 +70,7 @@ class ReleasedDataTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void resumesFromTheCheckpointTheArchiveAndTheRaftLog(String release) throws IOException {
         Path fixtureFile = Path.of("src/test/fixtures/data-" + release + ".zip");
         if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(fixtureFile)) {
