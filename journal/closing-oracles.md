@@ -115,7 +115,7 @@ The random workloads ran with `-Dtroth.core.seeds=10000`:
 | `RandomChainTest` | 3 | The product. A yield on the home's own resource woke a parked round after the block's timers, so it resumed one block late. The block now evaluates it |
 | `RandomContingencyTest`: plain, and with postponed rounds | 1 in each | The checker. It applied a notice at its block's end, after a warning that followed the notice |
 
-The failed seeds now pass, and are tests. The sweeps and the closing workloads ran before the fix of the yield, which acts only in a block in which a round yields. The other random workloads have no such run.
+After the fixes, the chains and the plain closing and contingency workloads pass all 10,000 seeds. The sweeps and the other variants ran before the fix of the yield, which acts only in a block in which a round yields. The other random workloads have no such run.
 
 No random workload found these three bugs:
 
