@@ -263,7 +263,10 @@ def check_acknowledgement_deadlines(history: DispatchHistory) -> Iterator[str]:
                     yield f"{pledge_id} is DECLINED without a request"
                 if any(each["status"] == 200 and each["sent_at"] > time for each in agent.acknowledgements):
                     yield f"{pledge_id} was acknowledged after its decline"
-            if any(each["status"] == 200 for each in agent.declines) and agent.get_notice_time("DECLINED") == math.inf:
+            # An owner that retired the home before the outcome or the call arrived has no effect to cancel.
+            is_committed = history.final_pledges[pledge_id].get("disposition") == "COMMITTED"
+            is_declined = any(each["status"] == 200 for each in agent.declines)
+            if is_committed and is_declined and agent.get_notice_time("DECLINED") == math.inf:
                 yield f"the decline of {pledge_id} has no notice"
             due_time = agent.effect_time + within_seconds
             if all(each["sent_at"] > due_time + CLOCK_TOLERANCE_SECONDS for each in agent.acknowledgements):
