@@ -134,3 +134,9 @@ replaces the previous one for its `effect_id`. A warning also has `round_id`, `r
 | `home_unreachable` | As the reason above |
 
 An organization without a committed pledge is not warned, unless it is the home.
+
+## The plants of a home that is cut off
+
+Owners probe the home until the window ends, but the home stops probing an owner once its effects are acknowledged. The promise check cut off a home after all acknowledgements, and then
+another owner's plant tripped. The other owners were warned. The home's own plant ran for 12.75 s in a half-executed round with no warning. It takes two faults.
+Probing the owners until the window ends would cover it. That is a change of the rules, and was not tried.

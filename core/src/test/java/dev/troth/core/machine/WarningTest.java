@@ -31,6 +31,7 @@ import dev.troth.proto.StreamMessage;
 import dev.troth.proto.WarningReason;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +95,24 @@ class WarningTest extends Scenario {
         assertThat(getRound("west", ROUND_ID).getUnconfirmedOrganizationsList()).isEmpty();
         assertThat(federation.getOrganization("home").sent.get("north")).noneMatch(StreamMessage::hasWarning);
         assertThat(federation.getOrganization("north").sent.get("home")).noneMatch(StreamMessage::hasProbe);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void warnsNoPlantOfACutOffHomeIfAnotherPlantThenTrips() {
+        pledgeAll(createRoundTerms(800));
+        federation.runUntil(DEADLINE + 1_000);
+        acknowledge("home", "east", "west");
+        long startMillis = createWindow(1, 2).getStartMillis();
+        federation.runUntil(startMillis - 60_000);
+        federation.isolate("home", startMillis + 60_000);
+
+        respond("east", EFFECT_RESPONSE_DECLINED);
+        federation.runUntil(startMillis + 30_000);
+
+        assertThat(listReasons("west")).isNotEmpty();
+        assertThat(federation.getOrganization("home").warnings).isEmpty();
+        assertThat(federation.getOrganization("home").notices).isEmpty();
     }
 
     @Test
