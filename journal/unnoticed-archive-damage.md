@@ -38,3 +38,19 @@ while a member is down, to its end. `SpareBlockCopierTest.keepsAndAddsCopiesOfMi
 
 **What remains.** If the archive directory and the copies are lost together, two of three disks have lost a block that the
 third never had. No design that serves with a bare majority survives the loss of both disks.
+
+## Damage before the spare copy
+
+This is open. `troth simulate --seed 1883 --profile production` found it, with a snapshot every 16 entries; the default is 1,024.
+
+Replica 2 was paused and missed block 4. A bit of that block flipped in replica 1's archive before the copier, which reads the archive, had
+copied it. The repair asked the paused replica first, and full disks halted the others within that request's timeout of 500 ms. A Raft snapshot
+discarded the block, because a majority had archived it. Replica 3 then lost its disk, with the last intact copy.
+
+The copier also stops at a damaged block, so later blocks get no copy until the repair.
+
+| Option (reasoning; none was built) | Verdict |
+| --- | --- |
+| Ask a responsive replica first | Shortens the exposure, but the other disk can be lost before the damage is found |
+| Copy from memory | Needs heap for 2 s of blocks, and a crash loses them |
+| Keep a block in the Raft log until it has a spare copy or every member has it | Removes the cause. Snapshots grow by 2 s of blocks, and without bound while the copier is stopped |
