@@ -30,6 +30,10 @@ twentieth of that. Without the renumbering both checksums differ. A second test 
 
 A replica that is rolled back within a second of confirming can still miss the activation. It exits, and loses nothing.
 
+The leader knows only the certified key set. In seed 980 of the simulation, block 32 added a replica with an old release, and block 33,
+proposed 5 ms later, activated version 4 without asking it. Activation now waits while an uncertified block has `change_key_set`.
+Waiting for an empty pipeline instead could postpone it indefinitely under load.
+
 A version 1 block cannot record a peer's version, because its rows are frozen. The organization that activates later learns the
 versions from its peers' acknowledgements of its `NEW_RULES` message, within about 2 s. Release 0.1.0 accepts any control value.
 

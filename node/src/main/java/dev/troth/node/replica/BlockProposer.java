@@ -119,6 +119,7 @@ final class BlockProposer {
         final BlockRateLimiter rateLimiter;
         final BlockTimeGate timeGate;
         final StallPacer stallPacer = new StallPacer();
+        final UncertifiedCommands uncertifiedCommands = new UncertifiedCommands();
         final CheckpointPacer checkpointPacer;
         long proposedHeight;
         long proposedTimeMillis;
@@ -291,6 +292,7 @@ final class BlockProposer {
         ChainState state = lastCertified.state();
         long certifiedHeight = state == null ? 0 : state.getHeight();
         current.stallPacer.setCertifiedHeight(certifiedHeight);
+        current.uncertifiedCommands.removeCertifiedBlocks(certifiedHeight);
         current.pacer.setUncertifiedCount(
                 Math.max(0, current.proposedHeight - certifiedHeight - current.stallPacer.getUncertifiedCount()),
                 lastCertified.timeNanos());
@@ -464,6 +466,7 @@ final class BlockProposer {
         Block withoutCommands = block.build();
         BlockDraft draft = new BlockDraft(withoutCommands, batches);
         current.proposedHeight++;
+        current.uncertifiedCommands.addBlock(current.proposedHeight, batches);
         current.proposedRules = rules;
         current.proposedNanos = nowNanos;
         if (hasInputs(current)) {
@@ -500,7 +503,9 @@ final class BlockProposer {
         }
         Rules lastRules = getLastRules(current);
         memorySetting.pollMembers(lastRules);
-        return activator.selectRules(lastRules);
+        Rules selected = activator.selectRules(lastRules);
+        // The activator asks the members of the certified key set, and an uncertified block may add another.
+        return selected != lastRules && current.uncertifiedCommands.hasKeySetChange() ? lastRules : selected;
     }
 
     /** Leaves out the certificates, which are most of the bytes in a wide federation even when its load is low. */
