@@ -46,6 +46,7 @@ The [changelog](../CHANGELOG.md) has the changes that require an action. These a
 ### Fixes
 
 - Damage to a rewritten Raft log is reported even if a crash interrupted the rewrite.
+- A scrub syncs the Raft directory, so a later power loss cannot restore a retired segment that the scrub skipped.
 - Logging never blocks a replica, and a halting replica stops sending first. An identical warning appears once a minute.
 - A restored replica no longer runs out of heap. A block that is damaged on every replica is rebuilt from a Raft log.
 - A peer with retired keys suspends only its own stream. A member whose TLS certificate seems expired must prove its signing key.

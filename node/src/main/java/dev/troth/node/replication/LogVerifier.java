@@ -37,7 +37,13 @@ public final class LogVerifier {
                 position = 0;
             }
         }
-        return segments.isEmpty();
+        if (!segments.isEmpty()) {
+            return false;
+        }
+        // The pass skips retired segments. Until the directory is synced, a power loss can restore them, and the next
+        // start reads them.
+        disk.syncDirectory();
+        return true;
     }
 
     private void verifySegment(Segment segment, long endPosition) {

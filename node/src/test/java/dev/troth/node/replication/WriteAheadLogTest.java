@@ -13,6 +13,7 @@ import dev.troth.proto.RaftRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -22,6 +23,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
     @TempDir
@@ -142,6 +145,42 @@ class WriteAheadLogTest {
 
         assertThat(open().isCorrupt()).isFalse();
         assertThat(restoredIndexes).containsExactly(2L, 3L);
+    }
+
+    /** The scenario of simulation seed 3378 with the profile {@code varied}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivesAPowerLossAfterAVerificationThatSkippedADamagedRetiredSegment(boolean retiresDuringPass)
+            throws IOException {
+        Disk disk = new LocalDisk(directory);
+        List<String> durableNames = new ArrayList<>();
+        WriteAheadLog log = open(createProxy(Disk.class, (_, method, arguments) -> {
+            if (method.getName().equals("syncDirectory")) {
+                durableNames.clear();
+                durableNames.addAll(disk.listFiles());
+            }
+            try {
+                return method.invoke(disk, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        }));
+        appendSegment(log, 1, 2);
+        appendSegment(log, 3);
+        flipBit(1, 9);
+        LogVerifier earlierVerifier = log.createVerifier();
+        log.retireSegments(_ -> true);
+
+        LogVerifier verifier = retiresDuringPass ? earlierVerifier : log.createVerifier();
+        assertThat(verifier.verifyRecords(1 << 30)).isTrue();
+        // A power loss reverts a rename that no directory sync has covered.
+        String retiredName = WriteAheadLog.getSegmentName(1);
+        if (durableNames.contains(retiredName)) {
+            disk.rename(retiredName + ".spare", retiredName);
+        }
+
+        assertThat(open().isCorrupt()).isFalse();
+        assertThat(restoredIndexes).containsExactly(3L);
     }
 
     @Test
