@@ -192,3 +192,14 @@ With release 0.3.0, seeds 1 to 10,000 pass with both profiles, in 1,037 s with `
 (`TROTH_JAVA_OPTIONS=-XX:+UseParallelGC`). They cover 7.3 million blocks, 374,986 rounds, 583,889 replica starts,
 39,385 lost or damaged disks and 10,000 upgrades. Rare paths include 6,487 parked rounds, 3,778 recalls,
 3,064 confirmation timeouts, 2,410 activations of deferred effects and 31,545 notices.
+
+## Result with release 0.4.0
+
+Seeds beyond the first few hundred first ran with rules version 4 at commit 4861e7b5, which was too late: four of the first 4,000 failed.
+
+| Seed | Failure | Cause | State |
+| --- | --- | --- | --- |
+| 980, `production` | Version 4 was activated beside a member with an old release | The leader asked only the certified key set | [Fixed](rules-upgrade.md) |
+| 1883, `production` | A block was lost | A damaged record, a paused member and an erased disk | [Open](unnoticed-archive-damage.md#damage-before-the-spare-copy) |
+| 3378, `varied` | Three of five Raft logs were corrupt | A scrub skipped a retired segment whose rename was not durable. By reading, a pass that ends just before that rename still misses it | Fixed |
+| 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. Why it could not skip was not examined | Open |
