@@ -331,18 +331,22 @@ one script that runs an upgrade and every kind of fault on one machine.
 - A pledge that is pending when its home is retired gets a 409, although that home may have accepted it and lists it. Promise 6 is about its effect,
   so the check requires that it has none and is `ABANDONED`.
 
-### Result
+### Result with release 0.4.0
 
-One run was at `623f3827`, on 8 cores of a shared machine at a load average above 100. It had 14 replicas, an upgrade from 843f1749, 94 faults,
-5 state transfers, 29 offloaded segments and a retirement. The corrected checkers found only the audit's error above in 2,295 rounds. The benchmark's checker found none in 298,589 pledges.
+`run_scenario.py` ran once with its defaults at `4861e7b5`, for 18 minutes on 8 cores of a shared machine. It had 14 replicas, an upgrade from 843f1749,
+96 faults, 5 state transfers, 36 offloaded segments and a retirement. The checkers judged 2,606 rounds and caught all 141 planted errors. The benchmark's checker
+found no violation in 334,177 pledges, and 82% of its timely pledges were acknowledged.
+
+The script failed on one report, which is a mistake in the check. An agent had declined its standby pledge, the home called it behind a partition, and the owner retired
+the home before the call arrived. The check expected an effect or a notice unless the retirement itself had declined the pledge. With that condition corrected, the same record has no violation.
 
 | Finalized dispatch rounds | Count |
 | --- | --- |
-| All | 938 |
-| Half-executed | 192. The workload makes plants fail in half of the rounds |
-| Of those, by an outage alone | 11 |
-| Without a warning: rules version 3, during the upgrade | 11 |
-| Without a warning: the plant's own organization did not answer | 8 |
-| Without a warning: a plant tripped while its organization had no power | 1, for 8.75 s |
+| All | 1,045 |
+| Half-executed | 222. The workload makes plants fail in half of the rounds |
+| Of those, by an outage alone | 16 |
+| Without a warning: rules version 3, during the upgrade | 14 |
+| Without a warning: the plant's own feed did not answer | 13 |
+| Without a warning: an outage kept a decline from the home | 5, for up to the whole window of 20 s |
 
-The last two rows are limits of the design. No warning reaches an agent whose organization is down, and the home cannot report a decline that it has not received.
+No warning reaches an agent whose organization is down, and the home cannot report a decline that it has not received. The last row needs two faults.
