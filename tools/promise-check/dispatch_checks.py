@@ -58,7 +58,10 @@ def check_dispatch_effects(history: DispatchHistory) -> Iterator[str]:
     for pledge_id in sorted(expected.keys() | actual.keys()):
         view = history.final_pledges.get(pledge_id, {})
         is_abandoned = view.get("disposition") == "ABANDONED" or view.get("refusal", {}).get("code") == "INVALID_STATE"
-        is_abandoned |= (view.get("disposition"), view.get("decline_cause")) == ("STANDBY", "RETIRED")
+        if (view.get("disposition"), view.get("effect_response")) == ("STANDBY", "DECLINED"):
+            # No call arrives after a retirement, which declines the standby that its agent has not declined.
+            organization_ids = map(get_organization_id, (pledge_id, view["round_id"]))
+            is_abandoned = history.get_retirement_time(*organization_ids) < math.inf
         if actual.get(pledge_id) != (None if is_abandoned else expected.get(pledge_id)):
             yield f"effect {pledge_id} is {actual.get(pledge_id)}, expected {expected.get(pledge_id)}"
     for organization_id, followed_pages in history.pages.items():
