@@ -188,8 +188,7 @@
 [aligned-deadlines](aligned-deadlines.md), [api-cost](api-cost.md), [block-cost](block-cost.md), [block-latency](block-latency.md),
 [block-pacing](block-pacing.md), [cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md), [cost-of-rules-2](cost-of-rules-2.md),
 [cost-of-the-fixes](cost-of-the-fixes.md), [damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md),
-[home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
-- [One machine, builds before 0.4.0](one-machine-earlier-builds.md): superseded figures, other API paths and the roofline.
+[home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-earlier-builds](one-machine-earlier-builds.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
 [one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
 [pledge-cost-version-4](pledge-cost-version-4.md), [pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [settled-round-reads](settled-round-reads.md),
 [sixty-organizations](sixty-organizations.md), [sixty-organizations-version-4](sixty-organizations-version-4.md), [slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)

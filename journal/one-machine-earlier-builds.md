@@ -110,3 +110,32 @@ TLS frame, and 0.2 ms a sync.
 
 The fold takes about 10 µs for both sides of a pledge. That caps four organizations at about 200,000 pledges/s, however many
 cores there are.
+
+## Leader failure
+
+Four organizations of 3 on the idle 32-vCPU machine. Each run has three faults, and all runs were `valid`.
+
+```sh
+./troth bench failover --rate 5560 --fault kill --warmup 10 --seconds 32 --no-replay
+```
+
+| | Leader | Target | Service resumes, ms | Slowest reply, ms | Timely pledges acknowledged, % |
+| --- | --- | --- | --- | --- | --- |
+| T6 | Killed | 1,000 | 110, 92, 97 | 163, 136, 149 | 100, 100, 100 |
+| | Paused | 1,000 | 474, 470, 472 | 574, 594, 593 | 99.96, 99.95, 99.95 |
+
+Followers notice a killed process by its closed connections. A pause, a power loss or a partition takes the 400 ms timeout.
+Such a failure just before a deadline costs pledges: with 60 organizations, a home whose leader failed 0.75 s before it refused a third
+of a stampede as late, and the round aborted.
+
+## Growth
+
+`./troth bench growth` compares 200 organizations and 100,000 agents with T1's federation, in a
+[shortened simulation](../testtools/README.md#growth). Seeds 1 to 3, on a busy machine:
+
+| | Per pledge | Target | At 18,533 pledges/s | At 5,560 pledges/s |
+| --- | --- | --- | --- | --- |
+| T9 | CPU, against T1's 3.0 to 3.3 ms | 2x | 1.59, 1.34, 1.42x | **2.08**, 1.72, 1.88x |
+
+Messages grow by 2.2 to 2.3 times, because a round without an `audience` is announced to every organization. Heartbeats grow
+with the square of the federation.
