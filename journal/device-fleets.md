@@ -109,6 +109,6 @@ No replica ran out of memory, but with 330 MiB live each had 11 to 13 full colle
 The count of named rounds must be equal on every replica, so this layout removed the [deferred conversion](applying-outcomes.md), whose timing depended on reads. That had saved up to a
 sixth of the fold's time at a common deadline, together with fewer passes. The net effect was not measured.
 
-Its replacement is commit a0ec1dc5, on the branch `postponed-holds`. In a burst, the round logs its firm pledges' resolutions, and each resource logs `hold_ended` later, under `timer_work`. Its first
+Its replacement is commit a0ec1dc5. In a burst, the round logs its firm pledges' resolutions, and each resource logs `hold_ended` later, under `timer_work`. Its first
 version counted a postponed hold as committed too after a restart, which the random tests found. It is not merged: its gain was not measured, `PostponedHoldsTest` and `ReleasedOutputTest` have not
 completed on it, and `LargeRowTest.capturesABoundedPartOfAStoredRoundWithoutItsConditions` fails, probably because the round retires later.

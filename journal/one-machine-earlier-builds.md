@@ -139,3 +139,24 @@ of a stampede as late, and the round aborted.
 
 Messages grow by 2.2 to 2.3 times, because a round without an `audience` is announced to every organization. Heartbeats grow
 with the square of the federation.
+
+## Soak
+
+**Release 0.1.0; not repeated.** Four organizations of 3 on 12 cores, for 30 minutes at 5,560 pledges/s, while other work used the rest of the machine. The
+checker passed on 10.9 million pledges, and 99.999% of the timely ones were acknowledged.
+
+```sh
+./troth bench steady --heap 2g --grid --batch --open-rounds 50000 --rate 5560 --ramp 30 --warmup 150 --seconds 1800 \
+    --delivery-delay 2m
+```
+
+| Minutes | 0 to 3 | 6 to 9 | 12 to 15 | 18 to 21 | 27 to 30 |
+| --- | --- | --- | --- | --- | --- |
+| Acknowledgement p99, ms | 122 | 119 | 85 | 88 | 57 |
+| Deadline-to-effect p99, ms | 176 | 173 | 117 | 123 | 80 |
+| Server CPU a pledge, ms | 1.67 | 1.72 | 1.69 | 1.67 | 1.69 |
+| Least heap after a collection in the busiest organization, MiB | 285 | 251 | 277 | 274 | 268 |
+| Resident memory of the largest replica, MiB | 2,375 | 2,394 | 2,413 | 2,429 | 2,451 |
+
+The live heap is flat. Resident memory rose by 3%. The mapped name index accounts for about 10 bytes a pledge, which the kernel
+can evict, and RocksDB's cache fills up to 128 MiB; the two were not measured apart. A pledge took 690 bytes of disk.

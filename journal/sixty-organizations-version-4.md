@@ -79,7 +79,7 @@ The counts are from 1.1 s before the deadline to 3 s after. Each row is one run 
 | --- | --- | --- | --- |
 | Before | 109 | 30 | |
 | **A warm-up that prepares decisions, leaves a timer backlog and pauses organizations** | 20 | 6 | Kept |
-| That, and a start-up cache trained with the warm-up and 10 s of small blocks (3bd685a6, branch `trained-profiles`) | 45 | 13 | No gain, and recording took 98 s |
+| That, and a start-up cache trained with the warm-up and 10 s of small blocks (3bd685a6) | 45 | 13 | No gain, and recording took 98 s |
 | The old warm-up, with a cache trained on this very benchmark, and `SkipTier2IfPossible` | 6 | 1 | Only a bound: it knows the workload |
 
 I had blamed cold Raft and TLS code. That is compiled too, but the burst's worst cost was **deoptimization of the fold's hottest methods**, such as `RoundHost.evaluateRound`.
