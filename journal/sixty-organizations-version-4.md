@@ -81,3 +81,11 @@ Followers logged 15 times that they had no leader, although no fault was injecte
 | Pace blocks by their number as well as their bytes | Small organizations have almost no load by bytes, so each probe or outcome starts a block |
 
 [closing-trace.md](closing-trace.md) has the figures of 0.1.0 and 0.2.0, on 560 cores.
+
+## Second series: questions
+
+One replica on one machine shows what is compiled, but not what that costs when 210 replicas close a deadline together.
+
+1. What does each change gain at a common deadline: postponed checkpoints, trained method profiles, an idle priority for the optimizing compiler, and later outcomes for bystanders?
+2. Do fewer blocks, or a longer lead for probes, shorten the steady tail?
+3. Where does the final commit stand beside release 0.3.0 on the same machines?

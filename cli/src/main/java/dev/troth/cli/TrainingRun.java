@@ -3,6 +3,7 @@ package dev.troth.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.troth.node.deployment.Cluster;
+import dev.troth.node.deployment.ClusterMonitor;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
@@ -11,6 +12,7 @@ import dev.troth.proto.LaunchSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -20,10 +22,16 @@ import java.util.concurrent.TimeoutException;
  * Records the JVM's ahead-of-time caches for {@code troth build}: one from a replica of a temporary cluster under load,
  * and one from {@code troth audit export}, which loads most of what any short command needs.
  *
+ * <p>The replica's cache also holds method profiles, from which the JIT compiler optimizes without profiling again. A branch
+ * that training never takes deoptimizes its method later, so the replica also runs its {@link Warmup}.
+ *
  * <p>Arguments: the {@code troth} script, the replica's cache file and the command's cache file.
  */
 final class TrainingRun {
     private static final long RECORDING_TIMEOUT_MINUTES = 5;
+
+    /** On a slow host, the cache has the profiles of the part that has run by then. */
+    private static final Duration WARMUP_TIMEOUT = Duration.ofSeconds(40);
 
     private TrainingRun() {}
 
@@ -34,11 +42,15 @@ final class TrainingRun {
             ClusterReplica recordedReplica = cluster.getReplicas().getFirst();
             setJvmOptions(cluster, createRecordingOption(arguments[1]));
             cluster.launch(List.of(recordedReplica));
-            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1");
+            setJvmOptions(cluster, "-XX:TieredStopAtLevel=1", Warmup.DISABLING_OPTION);
             cluster.start();
             String roundId;
             try (var workload = new TrainingWorkload(cluster)) {
                 roundId = workload.runRounds();
+                workload.runMarket();
+            }
+            try (var monitor = new ClusterMonitor(cluster)) {
+                monitor.awaitWarmup(List.of(recordedReplica), WARMUP_TIMEOUT);
             }
 
             // A JVM writes its cache when it exits, which takes longer than Cluster.stop waits.
@@ -63,12 +75,12 @@ final class TrainingRun {
         return "-XX:AOTCacheOutput=" + cacheFile;
     }
 
-    private static void setJvmOptions(Cluster cluster, String option) {
+    private static void setJvmOptions(Cluster cluster, String... options) {
         cluster.setLaunchSettings(LaunchSettings.newBuilder()
-                .setHeap("512m")
+                .setHeap("1g")
                 .addJvmOptions("-XX:-AlwaysPreTouch")
-                .addJvmOptions(Warmup.DISABLING_OPTION)
-                .addJvmOptions(option)
+                .addJvmOptions("-D" + Warmup.PROPERTY + "=true")
+                .addAllJvmOptions(List.of(options))
                 .build());
     }
 

@@ -2,6 +2,7 @@ package dev.troth.cli;
 
 import static dev.troth.client.TrothClient.await;
 
+import dev.troth.client.OutcomeSubscription;
 import dev.troth.client.PledgeResponse;
 import dev.troth.client.PledgeStream;
 import dev.troth.client.TrothClient;
@@ -37,6 +38,7 @@ import io.vertx.core.net.PemTrustOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -46,12 +48,14 @@ import java.util.stream.IntStream;
  * and conditional pledges, which arrive on a stream, as single gRPC calls and as JSON.
  */
 final class TrainingWorkload implements AutoCloseable {
-    private static final int ITERATION_COUNT = 3;
+    private static final int ITERATION_COUNT = 2;
     private static final int ROUND_COUNT = 40;
     private static final int RESOURCE_COUNT = 40;
     private static final long PLEDGE_KW = 100;
     private static final long TARGET_KW = RESOURCE_COUNT * PLEDGE_KW;
     private static final long CAPACITY_KW = 1_000_000;
+    private static final int MARKET_ROUND_COUNT = 600;
+    private static final Duration MARKET_DURATION = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final List<ClusterOrganization> organizations;
@@ -109,6 +113,45 @@ final class TrainingWorkload implements AutoCloseable {
         }
         clients.forEach(TrainingWorkload::acknowledgeEffects);
         return roundId;
+    }
+
+    /**
+     * Sends single pledges one after the other, so that the code of small blocks becomes hot. A quarter of the rounds close
+     * meanwhile, and the others at a common deadline. No result is required, because the host's speed decides it.
+     */
+    void runMarket() {
+        List<OutcomeSubscription> subscriptions =
+                awaitAll(clients.size(), index -> clients.get(index).watchOutcomes(_ -> {}));
+        Instant commonDeadline = Instant.now().plus(MARKET_DURATION);
+        Duration spacing = MARKET_DURATION.dividedBy(2 * MARKET_ROUND_COUNT);
+        List<Round> rounds = awaitAll(
+                        MARKET_ROUND_COUNT,
+                        index -> ignoreRefusal(openRound(
+                                index,
+                                index % 8 < 2 ? commonDeadline.minus(spacing.multipliedBy(index)) : commonDeadline)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        for (int index = 0; !rounds.isEmpty() && Instant.now().isBefore(commonDeadline); index++) {
+            Round round = selectCyclically(rounds, index);
+            int firstResourceIndex = index / rounds.size() * clients.size();
+            awaitAll(clients.size(), clientIndex -> {
+                SubmitPledgeRequest.Builder pledge =
+                        createPledge(round, (firstResourceIndex + clientIndex) % RESOURCE_COUNT).toBuilder();
+                pledge.getTermsBuilder().setKw(TARGET_KW / 2);
+                return ignoreRefusal(clients.get(clientIndex).submitPledge(pledge.build()));
+            });
+        }
+        for (TrothClient client : clients) {
+            awaitAll(
+                    rounds.size(),
+                    index -> ignoreRefusal(client.awaitOutcome(rounds.get(index).getId())));
+        }
+        subscriptions.forEach(OutcomeSubscription::close);
+    }
+
+    private static <T> CompletableFuture<Optional<T>> ignoreRefusal(CompletableFuture<T> response) {
+        return response.handle((result, _) -> Optional.ofNullable(result));
     }
 
     private CompletableFuture<Round> openRound(int index, Instant deadline) {
