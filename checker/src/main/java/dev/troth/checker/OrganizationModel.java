@@ -8,6 +8,7 @@ import static dev.troth.checker.Check.WARNINGS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.event.BlockEvents;
+import dev.troth.ledger.event.EventExpansion;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Event;
@@ -42,6 +43,7 @@ final class OrganizationModel {
 
     private final Set<String> faultyIds;
     private final Violations violations;
+    private final PostponedHoldChecker postponedHolds;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
     private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
@@ -52,6 +54,7 @@ final class OrganizationModel {
         this.id = id;
         this.faultyIds = faultyIds;
         this.violations = violations;
+        this.postponedHolds = new PostponedHoldChecker(violations);
         this.home = new HomeModel(id, violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(id, participations, effects, violations);
@@ -61,9 +64,11 @@ final class OrganizationModel {
         BlockContext context = new BlockContext(header, block, receivedCountsBySender);
         home.beginBlock(context);
         blockTimesMillis.add(context.getTimeMillis());
-        List<Event> events = BlockEvents.fromArchive(block).list();
+        List<Event> logged = BlockEvents.fromArchive(block).list();
+        logged.forEach(this::checkEventSequence);
+        logged.forEach(postponedHolds::checkEvent);
+        List<Event> events = EventExpansion.expandEvents(logged);
         for (Event event : events) {
-            checkEventSequence(event);
             switch (event.getKindCase()) {
                 case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), context);
                 case ESCROW -> escrow.apply(event.getActorId(), event.getEscrow(), context);

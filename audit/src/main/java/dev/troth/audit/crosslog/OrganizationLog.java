@@ -94,7 +94,7 @@ public final class OrganizationLog {
 
     /** Takes the blocks of a replay, in order. */
     public void addBlock(SealedBlock block) {
-        addBlock(block, block.getOutput().events().list());
+        addBlock(block, block.getOutput().events().listExpanded());
     }
 
     void addBlock(SealedBlock block, List<Event> events) {

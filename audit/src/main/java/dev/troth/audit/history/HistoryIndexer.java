@@ -112,7 +112,7 @@ public final class HistoryIndexer {
         for (long eventCount = 0; chain.getHeight() < lastHeight && eventCount < EVENTS_PER_TRANSACTION; ) {
             ArchivedBlock block = readBlock.apply(chain.getHeight() + 1);
             timeMillis = chain.verifyNextBlock(block).getTimeMillis();
-            List<Event> events = BlockEvents.fromArchive(block).list();
+            List<Event> events = BlockEvents.fromArchive(block).listExpanded();
             events.forEach(indexer::applyEvent);
             for (String key : IndexedHeights.listKeys(block)) {
                 database.execute("INSERT INTO block_keys VALUES (?, ?)", key, chain.getHeight());

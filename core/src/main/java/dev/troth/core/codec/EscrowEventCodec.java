@@ -11,6 +11,7 @@ import dev.troth.proto.DeliveryReported;
 import dev.troth.proto.EffectIssued;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
+import dev.troth.proto.HoldEnded;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.PledgeAnswered;
@@ -63,6 +64,7 @@ public final class EscrowEventCodec {
             case PledgeEvent.Answered answer -> writeAnswered(output, answer);
             case PledgeEvent.Resolved resolution -> writeResolved(output, resolution);
             case PledgeEvent.Issued effect -> writeIssued(output, effect);
+            case PledgeEvent.HoldEnded ended -> writeHoldEnded(output, ended);
             case PledgeEvent.WithdrawalRequested(WithdrawRequested body) ->
                 output.writeMessage(EscrowEvent.WITHDRAW_REQUESTED_FIELD_NUMBER, body);
             case PledgeEvent.WithdrawalAnswered(WithdrawAnswer body) ->
@@ -98,6 +100,10 @@ public final class EscrowEventCodec {
             case EFFECT_ISSUED ->
                 new PledgeEvent.Issued(
                         event.getEffectIssued().getKw(), event.getEffectIssued().getLate());
+            case HOLD_ENDED ->
+                new PledgeEvent.HoldEnded(
+                        event.getHoldEnded().getDisposition(),
+                        event.getHoldEnded().getLate());
             case WITHDRAW_REQUESTED -> new PledgeEvent.WithdrawalRequested(event.getWithdrawRequested());
             case WITHDRAW_ANSWERED -> new PledgeEvent.WithdrawalAnswered(event.getWithdrawAnswered());
             case LOCK_CHANGED -> new PledgeEvent.LockStateChanged(event.getLockChanged());
@@ -136,6 +142,13 @@ public final class EscrowEventCodec {
         int mark = output.beginMessage(EscrowEvent.EFFECT_ISSUED_FIELD_NUMBER);
         output.writeLong(EffectIssued.KW_FIELD_NUMBER, effect.kw());
         output.writeLong(EffectIssued.LATE_FIELD_NUMBER, effect.late() ? 1 : 0);
+        output.endMessage(mark);
+    }
+
+    private static void writeHoldEnded(WireWriter output, PledgeEvent.HoldEnded ended) {
+        int mark = output.beginMessage(EscrowEvent.HOLD_ENDED_FIELD_NUMBER);
+        output.writeLong(HoldEnded.DISPOSITION_FIELD_NUMBER, ended.disposition().getNumber());
+        output.writeLong(HoldEnded.LATE_FIELD_NUMBER, ended.late() ? 1 : 0);
         output.endMessage(mark);
     }
 }

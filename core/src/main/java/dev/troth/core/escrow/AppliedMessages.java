@@ -81,11 +81,11 @@ final class AppliedMessages {
                 : postponed.firstEntry().getValue().timeMillis() + DELAY_MILLIS;
     }
 
-    /** No later event changes what a retired round's Applied says. */
+    /** No later event changes the Applied of a round that awaits no message. */
     private static boolean canPostpone(Answer answer) {
         Participation round = answer.round();
         return round.getRules().has(Feature.POSTPONED_APPLIED)
-                && round.isRetired()
+                && round.getPledges().awaitsNoMessage()
                 && !answer.event().getHasDeferredEffects()
                 && round.getTerms().getStandbyKw() == 0
                 && answer.timeMillis() + DELAY_MILLIS < round.getWindow().getStartMillis();

@@ -2,6 +2,7 @@ package dev.troth.core.escrow;
 
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
@@ -85,6 +86,19 @@ final class Effects {
     /** Bases the lower bound of the notices on {@code reportedKw}. Call it before any change is added. */
     void limitRemainingKw(long reportedKw) {
         minRemainingKw = Math.max(0, reportedKw - round.getUncertainKw());
+    }
+
+    /** Returns whether {@link #addResolution} would only end a firm hold, and issue its effect if it is committed. */
+    boolean isPlainResolution(OwnPledge pledge, PledgeEvent.Resolved resolution, BlockContext block) {
+        return resolution.detail() == null
+                && resolution.disposition() != DISPOSITION_STANDBY
+                && pledge.isPlainHold()
+                && block.timeMillis() < Math.min(round.getWindow().getEndMillis(), round.getStandDownMillis())
+                && (withheld == null || !withheld.indexes().get(pledge.getIndex()));
+    }
+
+    boolean isLate(BlockContext block) {
+        return block.timeMillis() > round.getWindow().getStartMillis();
     }
 
     void addResolution(OwnPledge pledge, PledgeEvent.Resolved resolution, BlockContext block) {
@@ -191,7 +205,7 @@ final class Effects {
             addWithheldEffect(pledge, Math.min(remainingKw, withheld.maxRemainingKw()), block);
             return;
         }
-        addEvent(pledge, new PledgeEvent.Issued(kw, /* late= */ block.timeMillis() > window.getStartMillis()));
+        addEvent(pledge, new PledgeEvent.Issued(kw, isLate(block)));
         if (round.hasNotice() && missesTarget(remainingKw)) {
             addNotice(pledge, NOTICE_REASON_TARGET_LOST);
         }

@@ -90,16 +90,8 @@ public final class EscrowPrefetcher {
         for (OwnPledge pledge : pledges) {
             pledge.page.prefetchPledge(pledge.slot, prefetcher);
         }
-        ResourceActor[] owners = new ResourceActor[pledges.size()];
-        for (int index = 0; index < owners.length; index++) {
-            owners[index] = resources.getOwner(pledges.get(index));
-        }
-        for (ResourceActor resource : owners) {
-            prefetcher.touch(
-                    (long) resource.getId().length() + resource.getHoldings().getSharedPledgeCount());
-        }
-        for (ResourceActor resource : owners) {
-            prefetcher.touch(resource.getId());
+        for (OwnPledge pledge : pledges) {
+            prefetcher.touch(pledge.getResourceId());
         }
         for (RoundPledges round : undecided) {
             round.prefetchGrants(prefetcher);

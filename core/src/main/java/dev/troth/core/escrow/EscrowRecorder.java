@@ -11,9 +11,11 @@ import dev.troth.core.escrow.event.NewPledge;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.wire.WireBody;
+import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.GrantReport;
@@ -22,6 +24,8 @@ import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.ResolvedHold;
+import dev.troth.proto.ResolvedHolds;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +39,9 @@ import java.util.function.Predicate;
 
 /** Records the events of resources: it logs each, has its actor apply it, and derives the indexes, messages and output. */
 final class EscrowRecorder {
+    /** The length of a larger event would move megabytes when it is written. */
+    private static final int MAX_HOLDS_PER_EVENT = 256;
+
     private final EventLog log;
     private final Resources resources;
     private final ParticipationHost participations;
@@ -42,6 +49,8 @@ final class EscrowRecorder {
     private final PledgeIndexes indexes;
     private final EscrowMessages messages;
     private final LockScheduler locks;
+    private final PostponedHolds postponed;
+    private final Prefetcher prefetcher = new Prefetcher();
 
     /** The rounds in which this block's commands declined a committed pledge. Each is solved once, at the block's end. */
     private final Set<Participation> declinedRounds = new LinkedHashSet<>();
@@ -66,6 +75,8 @@ final class EscrowRecorder {
                 resources,
                 (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)),
                 this::recordReport);
+        postponed = new PostponedHolds(resources, rounds, this::recordHoldEnded);
+        liveRounds.forEach(postponed::restoreRound);
         restorePledges(liveRounds);
         liveRounds.forEach(this::restoreCharges);
     }
@@ -149,6 +160,9 @@ final class EscrowRecorder {
         }
         messages.sendDeclines(round, delayedDeclines);
         for (GrantChange change : decision.grantChanges()) {
+            if (change.event().hasGrantRequested()) {
+                postponed.endReleases(change.resource());
+            }
             recordGrantEvent(change.resource(), round.getPledges(), change.event());
             resources.updateIndexes(change.resource());
             locks.requestPass(change.resource(), round.getWindow(), log.getTimeMillis());
@@ -156,6 +170,7 @@ final class EscrowRecorder {
                 locks.addRequestAllowance();
             }
         }
+        recordHolds(round, decision.holds());
         recordChanges(round, decision.pledgeChanges());
         if (round.getTerms().getStandbyKw() != 0) {
             output.warnings().addAll(round.getWarningState().listForCall(round, decision.pledgeChanges()));
@@ -185,6 +200,10 @@ final class EscrowRecorder {
                 round -> messages.selectCommonRules(round, log.getRules()).has(Feature.VOTE_RETRIES));
         messages.sendVotes();
         messages.sendGrantReports();
+    }
+
+    PostponedHolds getPostponedHolds() {
+        return postponed;
     }
 
     AppliedMessages getApplied() {
@@ -283,6 +302,13 @@ final class EscrowRecorder {
 
     private void recordEvent(Participation round, OwnPledge pledge, PledgeEvent event) {
         ResourceActor resource = resources.getOwner(pledge);
+        if (pledge.isHoldPostponed()) {
+            recordHoldEnded(round, pledge);
+        } else if (event instanceof PledgeEvent.LockStateChanged(LockChanged change)
+                && change.getState() == LOCK_STATE_QUEUED
+                && !resource.hasRequests()) {
+            postponed.endReleases(resource);
+        }
         LockState previousState = pledge.getLockState();
         boolean wasStandby = pledge.isStandby();
         long sequence = appendEvent(resource, pledge, event);
@@ -307,6 +333,55 @@ final class EscrowRecorder {
             case PledgeEvent.Issued(long kw, boolean late) -> addEffect(round, pledge, kw, late);
             case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
             default -> {}
+        }
+    }
+
+    private void recordHolds(Participation round, ResolvedHoldList holds) {
+        int count = holds.pledges().size();
+        for (int start = 0; start < count; start += MAX_HOLDS_PER_EVENT) {
+            int end = Math.min(count, start + MAX_HOLDS_PER_EVENT);
+            List<OwnPledge> group = holds.pledges().subList(start, end);
+            group.forEach(pledge -> prefetcher.touch(pledge.getResourceId()));
+            for (int index = start; index < end; index++) {
+                OwnPledge pledge = holds.pledges().get(index);
+                resources.applyResolvedHold(pledge, holds.dispositions().get(index), holds.late());
+                if (pledge.isCommitted()) {
+                    addEffect(round, pledge, pledge.getKw(), holds.late());
+                }
+            }
+            log.append(round, Event.KindCase.PARTICIPATION, fields -> writeHolds(fields, group, holds.late()));
+        }
+        if (count > 0) {
+            postponed.addRound(round, log.getTimeMillis());
+        }
+    }
+
+    private static void writeHolds(WireWriter fields, List<OwnPledge> pledges, boolean late) {
+        int eventMark = fields.beginMessage(ParticipationEvent.HOLDS_RESOLVED_FIELD_NUMBER);
+        for (OwnPledge pledge : pledges) {
+            int mark = fields.beginMessage(ResolvedHolds.HOLDS_FIELD_NUMBER);
+            fields.writeIdentifier(ResolvedHold.RESOURCE_ID_FIELD_NUMBER, pledge.getResourceId());
+            fields.writeBytes(ResolvedHold.PLEDGE_NAME_FIELD_NUMBER, pledge.getNameBytes());
+            fields.writeLong(ResolvedHold.DISPOSITION_FIELD_NUMBER, pledge.get(PledgeField.DISPOSITION));
+            fields.writeLong(ResolvedHold.COMMITTED_KW_FIELD_NUMBER, pledge.isCommitted() ? pledge.getKw() : 0);
+            fields.endMessage(mark);
+        }
+        fields.writeLong(ResolvedHolds.LATE_FIELD_NUMBER, late ? 1 : 0);
+        fields.endMessage(eventMark);
+    }
+
+    /** It needs no pass: a commitment frees nothing, and a resource with requests has no postponed release. */
+    private void recordHoldEnded(Participation round, OwnPledge pledge) {
+        ResourceActor resource = resources.getOwner(pledge);
+        PledgeEvent event = new PledgeEvent.HoldEnded(pledge.getDisposition(), pledge.isLate());
+        long sequence = appendEvent(resource, pledge, event);
+        resources.applyEvent(resource, pledge, event, sequence, log.getHeight(), log.getRules());
+        resources.updateIndexes(resource);
+        rounds.markChanged(round);
+        addSubjectUsage(round, pledge, -1);
+        if (round.getPledges().postponedHoldCount == 0) {
+            postponed.removeRound(round);
+            releaseIfRetired(round);
         }
     }
 
@@ -387,7 +462,9 @@ final class EscrowRecorder {
     private void restoreCharges(Participation round) {
         for (OwnPledge pledge : round.getPledges().listPledges()) {
             resources.getMemory().chargePledge(resources.getOwner(pledge), pledge);
-            if (pledge.isPending() || (pledge.wasAccepted() && round.getOutcome() == null)) {
+            if (pledge.isPending()
+                    || pledge.isHoldPostponed()
+                    || (pledge.wasAccepted() && round.getOutcome() == null)) {
                 addSubjectUsage(round, pledge, 1);
             }
         }

@@ -55,7 +55,7 @@ final class LockScheduler {
 
     /** Call it after each event of {@code resource}. */
     void requestPass(ResourceActor resource, long nowMillis) {
-        if (hasRequests(resource)) {
+        if (resource.hasRequests()) {
             resource.lockPassMillis = Math.min(resource.lockPassMillis, nowMillis);
         } else {
             resource.lockPassMillis = TimerQueue.NEVER;
@@ -78,7 +78,7 @@ final class LockScheduler {
     void scheduleTimer(ResourceActor resource) {
         timers.schedule(
                 resource,
-                hasRequests(resource)
+                resource.hasRequests()
                         ? Math.max(
                                 resource.earliestLockPassMillis,
                                 Math.min(resource.lockPassMillis, getNextTimeoutMillis(resource)))
@@ -121,7 +121,7 @@ final class LockScheduler {
                 visitCount += pass.getVisitCount();
             }
             resource.earliestLockPassMillis = visitCount > BASE_WORK ? nowMillis + visitCount / VISITS_PER_MILLI : 0;
-            resource.lockPassMillis = complete || !hasRequests(resource) ? TimerQueue.NEVER : nowMillis;
+            resource.lockPassMillis = complete || !resource.hasRequests() ? TimerQueue.NEVER : nowMillis;
             resources.markChanged(resource);
             scheduleTimer(resource);
         }
@@ -135,10 +135,6 @@ final class LockScheduler {
         remainingWork = BASE_WORK;
         holderListCount = 0;
         answerBytes = 0;
-    }
-
-    private static boolean hasRequests(ResourceActor resource) {
-        return resource.hasLockRequests() || resource.hasGrants();
     }
 
     private static long getNextTimeoutMillis(ResourceActor resource) {

@@ -7,7 +7,15 @@ import java.util.List;
 record MessageDecision(
         List<ParticipationEvent> participationEvents,
         List<GrantChange> grantChanges,
+        ResolvedHoldList holds,
         List<PledgeChange> pledgeChanges) {
+    MessageDecision(
+            List<ParticipationEvent> participationEvents,
+            List<GrantChange> grantChanges,
+            List<PledgeChange> pledgeChanges) {
+        this(participationEvents, grantChanges, ResolvedHoldList.EMPTY, pledgeChanges);
+    }
+
     MessageDecision(List<ParticipationEvent> participationEvents, List<PledgeChange> pledgeChanges) {
         this(participationEvents, List.of(), pledgeChanges);
     }

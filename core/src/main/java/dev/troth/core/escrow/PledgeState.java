@@ -193,7 +193,12 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isSet(PledgeField.EFFECT_ISSUED);
     }
 
-    /** Returns whether the pledge can still be committed. */
+    /** Returns whether the outcome has resolved the pledge, and its resource still counts it as a hold. See {@link PostponedHolds}. */
+    final boolean isHoldPostponed() {
+        return isSet(PledgeField.DISPOSITION) && getHeldKw() > 0 && !isSet(PledgeField.RETAINED);
+    }
+
+    /** Returns whether the pledge can still be committed, or {@link #isHoldPostponed}. */
     final boolean isLive() {
         return (getHeldKw() > 0 || isPending()) && !hasLockState(LockState.LOCK_STATE_TAKEN_VALUE);
     }
@@ -253,11 +258,12 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isActivatable() && !isDeclined();
     }
 
-    /** Returns whether the pledge awaits no further message from the home. */
+    /** Returns whether the pledge awaits neither a message from the home nor the end of its hold. */
     final boolean isFinished() {
         return hasStatus(PledgeStatus.PLEDGE_STATUS_REFUSED_VALUE)
                 || (isSet(PledgeField.DISPOSITION)
                         && !isDeferred()
+                        && !isHoldPostponed()
                         && !(isStandby() && !isDeclined())
                         && !isWithdrawalPending());
     }

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.actor.Holders;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
@@ -10,9 +11,9 @@ import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Resource;
-import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,13 +65,13 @@ final class ResourceSnapshot implements ResourceView {
     private final int entryCount;
     private final long lastEventHeight;
 
-    ResourceSnapshot(ResourceActor resource, long nowMillis, Rules rules) {
+    ResourceSnapshot(ResourceActor resource, boolean mayHavePostponedHolds, long nowMillis, Rules rules) {
         Holdings holdings = resource.getHoldings();
         summary = ResourceViews.summarize(resource);
         limits = holdings.getLimits();
         prunedEnergy = listPrunedEnergy(holdings, rules);
         reservations = holdings.getReservations().stream()
-                .map(reservation -> new Reserved(reservation.window, reservation.committedKw, reservation.firmKw))
+                .map(reservation -> copyReservation(reservation, mayHavePostponedHolds))
                 .toList();
         claims = holdings.getClaims().getWindows().stream()
                 .map(ResourceSnapshot::copyClaims)
@@ -84,7 +85,7 @@ final class ResourceSnapshot implements ResourceView {
                 + grantedKwByWindow.size()
                 + holdings.getSharedPledgeCount()
                 + limits.countEntries();
-        holders = listHolders(holdings, nowMillis);
+        holders = listHolders(holdings, mayHavePostponedHolds, nowMillis);
         this.nowMillis = nowMillis;
         lastEventHeight = resource.getLastHeight();
     }
@@ -163,6 +164,23 @@ final class ResourceSnapshot implements ResourceView {
                 .toList();
     }
 
+    /** Shows the postponed holds as ended. A read must not end them, because it runs on one replica. */
+    private static Reserved copyReservation(Reservation reservation, boolean mayHavePostponedHolds) {
+        long committedKw = reservation.committedKw;
+        long firmKw = reservation.firmKw;
+        for (OwnPledge pledge : listPostponed(reservation, mayHavePostponedHolds)) {
+            committedKw += pledge.getCommittedKw();
+            firmKw -= pledge.getHeldKw();
+        }
+        return new Reserved(reservation.window, committedKw, firmKw);
+    }
+
+    private static List<OwnPledge> listPostponed(Reservation reservation, boolean mayHavePostponedHolds) {
+        return mayHavePostponedHolds && reservation.hasPledges()
+                ? reservation.streamPledges().filter(OwnPledge::isHoldPostponed).toList()
+                : List.of();
+    }
+
     private static Claimed copyClaims(WindowClaims claimed) {
         List<long[]> heldKwByClaim = new ArrayList<>();
         claimed.listLargestFirst().forEach(claim -> heldKwByClaim.add(claim.listHeldKw()));
@@ -228,12 +246,13 @@ final class ResourceSnapshot implements ResourceView {
         increments.merge(window.getEndMillis(), Amounts.ZERO.add(amounts, -1), (sum, added) -> sum.add(added, 1));
     }
 
-    private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
+    private static List<EscrowHolder> listHolders(Holdings holdings, boolean mayHavePostponedHolds, long nowMillis) {
         // Stream.concat buffers a whole inner stream of a flatMap, so each operand needs its own limit.
         Stream<EscrowHolder> live = Stream.concat(
                 holdings.getReservations().stream()
                         .filter(Reservation::hasPledges)
                         .flatMap(Reservation::streamPledges)
+                        .filter(pledge -> !pledge.isHoldPostponed())
                         .map(pledge -> describeHolder(pledge, /* isLocked= */ false))
                         .limit(MAX_ENTRY_COUNT),
                 holdings.getClaims().getWindows().stream()
@@ -246,8 +265,7 @@ final class ResourceSnapshot implements ResourceView {
                 .map(ResourceSnapshot::describeGrant);
         Stream<EscrowHolder> committed = holdings.getReservations()
                 .streamEndingAfter(nowMillis)
-                .filter(reservation -> reservation.committedKw > 0)
-                .flatMap(reservation -> describeCommitments(reservation).stream());
+                .flatMap(reservation -> describeCommitments(reservation, mayHavePostponedHolds).stream());
         return Stream.concat(Stream.concat(live, withoutPledges), committed)
                 .limit(MAX_ENTRY_COUNT)
                 .toList();
@@ -311,15 +329,25 @@ final class ResourceSnapshot implements ResourceView {
     }
 
     /** Returns one holder per named round, and one without a round id for all the others. */
-    private static List<EscrowHolder> describeCommitments(Reservation reservation) {
+    private static List<EscrowHolder> describeCommitments(Reservation reservation, boolean mayHavePostponedHolds) {
         List<EscrowHolder> holders = new ArrayList<>();
         EscrowHolder.Builder holder =
                 EscrowHolder.newBuilder().setWindow(reservation.window).setCommitted(true);
         long unnamedKw = reservation.committedKw;
-        for (RoundCommitment round : reservation.getNamedRounds()) {
+        Map<String, Long> kwByRound = new LinkedHashMap<>();
+        reservation.getNamedRounds().forEach(round -> kwByRound.put(round.getRoundId(), round.getKw()));
+        for (OwnPledge pledge : listPostponed(reservation, mayHavePostponedHolds)) {
+            String roundId = pledge.getRound().getId();
+            unnamedKw += pledge.getCommittedKw();
+            if (pledge.isCommitted()
+                    && (kwByRound.size() < Holders.MAX_NAMED_ROUNDS || kwByRound.containsKey(roundId))) {
+                kwByRound.merge(roundId, pledge.getCommittedKw(), Long::sum);
+            }
+        }
+        for (Map.Entry<String, Long> round : kwByRound.entrySet()) {
             holders.add(
-                    holder.setRoundId(round.getRoundId()).setKw(round.getKw()).build());
-            unnamedKw -= round.getKw();
+                    holder.setRoundId(round.getKey()).setKw(round.getValue()).build());
+            unnamedKw -= round.getValue();
         }
         if (unnamedKw > 0) {
             holders.add(holder.clearRoundId().setKw(unnamedKw).build());

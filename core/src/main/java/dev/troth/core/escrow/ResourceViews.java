@@ -20,7 +20,9 @@ public final class ResourceViews {
     public static @Nullable ResourceView captureResource(
             Resources resources, String resourceId, long nowMillis, Rules rules) {
         ResourceActor resource = resources.find(resourceId);
-        return resource == null ? null : new ResourceSnapshot(resource, nowMillis, rules);
+        return resource == null
+                ? null
+                : new ResourceSnapshot(resource, resources.hasPostponedHolds(), nowMillis, rules);
     }
 
     /** Lists resources in id order. The cursor is the name of the last one listed. */

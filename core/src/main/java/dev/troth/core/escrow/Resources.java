@@ -11,6 +11,7 @@ import dev.troth.core.store.StateReader;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Commitment;
 import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
@@ -47,6 +48,9 @@ public final class Resources {
 
     /** Append-only, so a capture shares it. */
     private String[] idsByNumber = {};
+
+    private int postponedHoldCount;
+    private int postponedReleaseCount;
 
     public Resources(StateReader store) {
         this(store, EscrowLimits.DEFAULT);
@@ -157,6 +161,9 @@ public final class Resources {
     /** Applies a later event of {@code pledge}, and returns the result of {@link ResourceActor#applyEvent}. */
     boolean applyEvent(
             ResourceActor resource, OwnPledge pledge, PledgeEvent event, long sequence, long height, Rules rules) {
+        if (event instanceof PledgeEvent.HoldEnded) {
+            countPostponedHold(pledge, -1);
+        }
         boolean changesHoldings = resource.applyEvent(pledge, event, height, rules);
         if (event instanceof PledgeEvent.Resolved && pledge.isStandby()) {
             resource.retainStandby(pledge, sequence);
@@ -169,6 +176,27 @@ public final class Resources {
             declineIfPruned(resource, pledge.getWindow(), pledge.getCommittedKw(), rules);
         }
         return changesHoldings;
+    }
+
+    /** Applies an entry of {@code holds_resolved}. It reads no resource. */
+    void applyResolvedHold(OwnPledge pledge, Disposition disposition, boolean late) {
+        pledge.markResolved(disposition, late);
+        countPostponedHold(pledge, 1);
+    }
+
+    /** Adds {@code pledge} if {@code sign} is 1, and removes it if -1. */
+    void countPostponedHold(OwnPledge pledge, int sign) {
+        pledge.getRound().postponedHoldCount += sign;
+        postponedHoldCount += sign;
+        postponedReleaseCount += pledge.isCommitted() ? 0 : sign;
+    }
+
+    boolean hasPostponedHolds() {
+        return postponedHoldCount > 0;
+    }
+
+    boolean hasPostponedReleases() {
+        return postponedReleaseCount > 0;
     }
 
     /** Updates the memory charge and the pruning timer. Call it after each change to {@code resource}. */

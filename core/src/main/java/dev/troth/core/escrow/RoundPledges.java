@@ -46,6 +46,9 @@ final class RoundPledges extends PledgePages {
     // Maintained by EscrowMemory.
     long chargedBytes;
 
+    // Maintained by Resources.
+    int postponedHoldCount;
+
     // Maintained by PledgeLinks.
     int linkSlot;
     int linkCount;
@@ -225,6 +228,10 @@ final class RoundPledges extends PledgePages {
     }
 
     /** Returns whether no pledge awaits a further message from the home. */
+    boolean awaitsNoMessage() {
+        return unfinishedCount == postponedHoldCount;
+    }
+
     boolean isFinished() {
         return unfinishedCount == 0;
     }

@@ -63,6 +63,7 @@ final class Actors {
                 machineRow,
                 participations::isCommonDeadline);
         escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
+        escrow.restoreHoldsDueMillis(machineRow.getPostponedHoldsDueMillis());
     }
 
     long getChargedBytes() {

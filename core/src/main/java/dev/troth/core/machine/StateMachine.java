@@ -104,9 +104,11 @@ public final class StateMachine {
         beginBlock(input);
         FlowController flow = new FlowController(actors, input.block);
         Dispatcher dispatcher = new Dispatcher(actors, input, flow);
+        actors.escrow.beginBlock(input.countOffersAndCommands());
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
         dispatcher.fireTimers();
+        actors.escrow.endPostponedHolds(input.getTimerWork());
         sendPostponedMessages(dispatcher, input.block.getCheckpoint());
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();
@@ -254,6 +256,7 @@ public final class StateMachine {
                 .writeTo(MachineRow.newBuilder())
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
+                .setPostponedHoldsDueMillis(actors.escrow.captureHoldsDueMillis())
                 .setPledgeMemoryGib(actors.resources.captureMemorySetting())
                 .setRulesVersion(rules.encode())
                 .setInitialRulesVersion(actors.streams.getInitialRules().encode())

@@ -159,6 +159,8 @@ public enum Feature {
     LIVE_STATE_DIGEST(4),
     /** In a burst of outcomes, Applied can follow in a later block. */
     POSTPONED_APPLIED(4),
+    /** In a burst of outcomes, a round's event resolves the firm pledges, and their resources follow in later blocks. */
+    POSTPONED_HOLDS(4),
 
     /** A revoked token admits no organization, although the API accepted the command before the revocation. */
     AUTHENTICATED_ADMISSIONS(3),

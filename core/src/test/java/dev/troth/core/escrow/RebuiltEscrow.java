@@ -13,6 +13,7 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.event.EventExpansion;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.EnergyDayRow;
 import dev.troth.proto.Event;
@@ -20,6 +21,7 @@ import dev.troth.proto.GrantRow;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.ParticipationStateLogged;
+import dev.troth.proto.ResolvedHolds;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourceRow;
 import dev.troth.protocol.Identifiers;
@@ -52,6 +54,10 @@ public final class RebuiltEscrow {
             resources
                     .computeIfAbsent(event.getActorId(), _ -> new RebuiltResource(event))
                     .applyEvent(event, rules);
+        } else if (event.getParticipation().hasHoldsResolved()) {
+            ResolvedHolds holds = EventExpansion.parseHolds(event.getParticipation());
+            holds.getHoldsList()
+                    .forEach(hold -> resources.get(hold.getResourceId()).applyResolvedHold(hold, holds.getLate()));
         } else if (event.hasParticipation()) {
             participations
                     .computeIfAbsent(event.getActorId(), _ -> createParticipation(event))

@@ -24,6 +24,7 @@ import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgeStateLogged;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.ResolvedHold;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceStateLogged;
@@ -89,6 +90,11 @@ final class RebuiltResource {
         } else {
             resources.applyEvent(actor, body);
         }
+    }
+
+    /** Until the resource's {@code hold_ended}, only the round's log has this change of the pledge. */
+    void applyResolvedHold(ResolvedHold hold, boolean late) {
+        resources.applyResolvedHold(pledgesByName.get(hold.getPledgeName()), hold.getDisposition(), late);
     }
 
     Resources getResources() {

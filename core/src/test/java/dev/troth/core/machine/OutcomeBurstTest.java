@@ -11,6 +11,8 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +22,10 @@ import org.junit.jupiter.api.Test;
 class OutcomeBurstTest extends Scenario {
     private static final int ROUND_COUNT = 40;
     private static final int RESOURCE_COUNT = 4;
+
+    OutcomeBurstTest() {
+        super(Rules.NEWEST, EscrowLimits.DEFAULT.withBurstThresholds(256, 1));
+    }
 
     @BeforeEach
     void closeRounds() {

@@ -17,6 +17,7 @@ import dev.troth.core.view.PledgeView;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.event.EventExpansion;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
@@ -55,6 +56,9 @@ final class TestOrganization {
     final List<Event> events = new ArrayList<>();
     private final List<Effect> effects = new ArrayList<>();
     final Map<String, List<StreamMessage>> sent = new TreeMap<>();
+    /** Of each block that has a {@code hold_ended} event, which {@link #events} omits. */
+    final List<Long> endedHoldCounts = new ArrayList<>();
+
     final RecordedBlocks blocks;
     final MemoryStateStore store = new MemoryStateStore();
     final List<EffectNotice> notices = new ArrayList<>();
@@ -169,7 +173,14 @@ final class TestOrganization {
         }
         outputChecksum.update(output.events().getBytes().asReadOnlyByteBuffer());
         List<Event> blockEvents = output.events().list();
-        events.addAll(blockEvents);
+        List<Event> expandedEvents = EventExpansion.expandEvents(blockEvents);
+        events.addAll(expandedEvents);
+        long endedCount = blockEvents.stream()
+                .filter(event -> event.getEscrow().hasHoldEnded())
+                .count();
+        if (endedCount > 0) {
+            endedHoldCounts.add(endedCount);
+        }
         if (rules.has(Feature.COMPLETE_ESCROW_LOG)) {
             blockEvents.stream().filter(rebuildFilter).forEach(event -> rebuiltEscrow.applyEvent(event, rules));
             if (checkpoint) {
@@ -180,7 +191,7 @@ final class TestOrganization {
         notices.addAll(output.notices());
         output.warnings().forEach(warning -> warnings.add(warning.toProto()));
         output.effects().forEach(effect -> effects.add(effect.toProto()));
-        assertThat(output.events().list(Event.KindCase.ESCROW))
+        assertThat(expandedEvents)
                 .filteredOn(event -> event.getEscrow().hasEffectIssued())
                 .extracting(event -> List.of(
                         event.getActorId(),

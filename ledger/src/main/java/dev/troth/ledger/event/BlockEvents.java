@@ -70,6 +70,11 @@ public final class BlockEvents {
         return parseRuns(getRunIndex().listRuns(ignored -> true));
     }
 
+    /** As {@link #list}, for a reader of resolutions or effects. See {@link EventExpansion}. */
+    public List<Event> listExpanded() {
+        return EventExpansion.expandEvents(list());
+    }
+
     /** Parses the events of one kind of actor, in execution order. It costs almost nothing if there are none. */
     public List<Event> list(Event.KindCase kind) {
         return parseRuns(listRuns(kind));

@@ -3,6 +3,7 @@ package dev.troth.node.api;
 import com.google.common.primitives.Longs;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.replica.ReplicaService;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectHistoryEntry;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
@@ -56,7 +57,9 @@ final class EffectHistoryReader {
         }
         for (Event event : events.reversed()) {
             EscrowEvent escrow = event.getEscrow();
-            if (escrow.hasEffectIssued() || escrow.hasEffectResponded()) {
+            if (escrow.hasEffectIssued()
+                    || escrow.getHoldEnded().getDisposition() == Disposition.DISPOSITION_COMMITTED
+                    || escrow.hasEffectResponded()) {
                 page.addHistory(EffectHistoryEntry.newBuilder()
                         .setEffectId(Identifiers.join(replica.getOrganizationId(), escrow.getPledgeName()))
                         .setResponse(escrow.getEffectResponded().getResponse())

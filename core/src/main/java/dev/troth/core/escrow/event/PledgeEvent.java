@@ -24,6 +24,8 @@ public sealed interface PledgeEvent {
 
     record Issued(long kw, boolean late) implements PledgeEvent {}
 
+    record HoldEnded(Disposition disposition, boolean late) implements PledgeEvent {}
+
     record WithdrawalRequested(WithdrawRequested body) implements PledgeEvent {}
 
     record WithdrawalAnswered(WithdrawAnswer body) implements PledgeEvent {}
