@@ -195,7 +195,7 @@ With release 0.3.0, seeds 1 to 10,000 pass with both profiles, in 1,037 s with `
 
 ## Result with release 0.4.0
 
-Seeds beyond the first few hundred first ran with rules version 4 at commit 4861e7b5, which was too late: four of the first 4,000 failed.
+Seeds beyond the first few hundred first ran with rules version 4 at commit 4861e7b5, which was too late: five of seeds 1 to 10,000 failed. They were not repeated after the two fixes.
 
 | Seed | Failure | Cause | State |
 | --- | --- | --- | --- |
@@ -203,3 +203,4 @@ Seeds beyond the first few hundred first ran with rules version 4 at commit 4861
 | 1883, `production` | A block was lost | A damaged record, a paused member and an erased disk | [Open](unnoticed-archive-damage.md#damage-before-the-spare-copy) |
 | 3378, `varied` | Three of five Raft logs were corrupt | A scrub skipped a retired segment whose rename was not durable. By reading, a pass that ends just before that rename still misses it | Fixed |
 | 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. Why it could not skip was not examined | Open |
+| 9719, `varied` | No replica of one organization caught up | Not diagnosed. The symptom is that of seed 1883 | Open |
