@@ -203,4 +203,4 @@ Seeds beyond the first few hundred first ran with rules version 4 at commit 4861
 | 1883, `production` | A block was lost | A damaged record, a paused member and an erased disk | [Open](unnoticed-archive-damage.md#damage-before-the-spare-copy) |
 | 3378, `varied` | Three of five Raft logs were corrupt | A scrub skipped a retired segment whose rename was not durable. By reading, a pass that ends just before that rename still misses it | Fixed |
 | 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. Why it could not skip was not examined | Open |
-| 9719, `varied` | No replica of one organization caught up | Not diagnosed. The symptom is that of seed 1883 | Open |
+| 9719, `varied` | No replica of one organization caught up | Not diagnosed. As in seed 1883, a damaged archive and an erased disk preceded it | Open |
