@@ -350,3 +350,7 @@ the home before the call arrived. The check expected an effect or a notice unles
 | Without a warning: an outage kept a decline from the home | 5, for up to the whole window of 20 s |
 
 No warning reaches an agent whose organization is down, and the home cannot report a decline that it has not received. The last row needs two faults.
+
+A shorter run at `b3431128`, after two fixes in `node`, found no violation in 2,010 rounds under 57 faults. Of 826 finalized rounds, 166 were half-executed, and 23 of those
+had no warning: 13, 8 and 2 for the three causes above. The script failed, because it drew no pause of a single replica, and the planted error `commit_more_than_capacity` was missed.
+Its resource probably never filled. Neither run covered site recovery, `organization leave` or S3 stores.
