@@ -74,19 +74,23 @@ final class ClosingWorkload {
     private int pledgeCount;
 
     ClosingWorkload(long seed, EscrowLimits limits) {
+        this(seed, Rules.NEWEST, limits);
+    }
+
+    ClosingWorkload(long seed, Rules newestRules, EscrowLimits limits) {
         random = new SplittableRandom(seed);
         hasOlderVersions = drawChance(30);
         sharedPercent = choose(List.of(30, 75, 100));
         conditionPercent = choose(List.of(0, 30, 60));
         federation = new TestFederation(
                 random.nextLong(),
-                hasOlderVersions ? Rules.VERSION_1 : Rules.NEWEST,
+                hasOlderVersions ? Rules.VERSION_1 : newestRules,
                 limits,
                 Stream.concat(NEWEST_IDS.stream(), OLDER_IDS.stream().filter(_ -> hasOlderVersions))
                         .toArray(String[]::new));
         for (TestOrganization organization : federation.getOrganizations()) {
             int olderIndex = OLDER_IDS.indexOf(organization.id);
-            organization.rules = olderIndex < 0 ? Rules.NEWEST : Rules.decode(olderIndex + 1);
+            organization.rules = olderIndex < 0 ? newestRules : Rules.decode(olderIndex + 1);
         }
     }
 

@@ -203,7 +203,7 @@ class ReleasedOutputTest {
         return federation;
     }
 
-    private static long computeChecksum(LongFunction<TestFederation> runSeed) {
+    static long computeChecksum(LongFunction<TestFederation> runSeed) {
         long[] values = LongStream.range(0, SEED_COUNT)
                 .parallel()
                 .flatMap(seed -> runSeed.apply(seed).getOrganizations().stream()
