@@ -10,9 +10,10 @@ public enum Rules {
     VERSION_1(1),
     VERSION_2(2),
     VERSION_3(3),
-    VERSION_4(4);
+    VERSION_4(4),
+    VERSION_5(5);
 
-    public static final Rules NEWEST = VERSION_4;
+    public static final Rules NEWEST = VERSION_5;
 
     private final int version;
 

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** One resource that backs thousands of rounds, all of which close at one deadline. */
 @ParameterizedClass
-@EnumSource(names = {"VERSION_3", "VERSION_4"})
+@EnumSource(names = {"VERSION_3", "VERSION_4", "VERSION_5"})
 class CrowdedResourceTest extends Scenario {
     private static final int ROUND_COUNT = 6_000;
 

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
-@EnumSource(names = {"VERSION_3", "VERSION_4"})
+@EnumSource(names = {"VERSION_3", "VERSION_4", "VERSION_5"})
 class FlowControllerTest extends FlowScenario {
     private final boolean isElastic;
 

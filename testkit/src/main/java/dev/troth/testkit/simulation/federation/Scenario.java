@@ -97,6 +97,7 @@ public final class Scenario {
     private static Rules selectInitialRules(long seed) {
         return switch (Math.floorMod(seed, RULES_SEED_INTERVAL)) {
             case 0 -> Rules.VERSION_1;
+            case 1 -> Rules.VERSION_4;
             case 2 -> Rules.VERSION_2;
             case 3 -> Rules.VERSION_3;
             default -> Rules.NEWEST;
