@@ -1,6 +1,7 @@
 package dev.troth.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.CancelRoundRequest;
@@ -88,10 +89,21 @@ public final class TrothClient implements AutoCloseable {
     private final String token;
     private final Duration timeout;
     private final Map<String, CompletableFuture<Boolean>> admissionReads = new ConcurrentHashMap<>();
+    private final FieldSupport fieldSupport;
     /** Null if receipts are not verified. */
     private final @Nullable ReceiptChecker receipts;
 
     TrothClient(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receipts) {
+        this(pool, token, timeout, receipts, new FieldSupport());
+    }
+
+    private TrothClient(
+            ReplicaPool pool,
+            String token,
+            Duration timeout,
+            @Nullable ReceiptChecker receipts,
+            FieldSupport fieldSupport) {
+        this.fieldSupport = fieldSupport;
         this.pool = pool;
         this.token = token;
         this.timeout = timeout;
@@ -113,12 +125,12 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns a client with another token that shares this one's connections. Closing either closes both. */
     public TrothClient withToken(String otherToken) {
-        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receipts);
+        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receipts, fieldSupport);
     }
 
     /** As {@link #withToken}, for a client that verifies no receipt. It can read the fields that no receipt covers. */
     public TrothClient withoutReceiptVerification() {
-        return new TrothClient(pool, token, timeout, null);
+        return new TrothClient(pool, token, timeout, null, fieldSupport);
     }
 
     /**
@@ -547,12 +559,12 @@ public final class TrothClient implements AutoCloseable {
         });
     }
 
-    private <Q, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
+    private <Q extends Message, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
         return readWithWait(method, 0, ignored -> request);
     }
 
     /** A retry asks only for the remainder of {@code waitMillis}, because a second full wait could exceed the timeout. */
-    private <Q, R> CompletableFuture<R> readWithWait(
+    private <Q extends Message, R> CompletableFuture<R> readWithWait(
             MethodDescriptor<Q, R> method, long waitMillis, LongFunction<Q> createRequest) {
         long startNanos = System.nanoTime();
         Supplier<Q> requestSupplier = () -> {
@@ -563,11 +575,12 @@ public final class TrothClient implements AutoCloseable {
         return call(method, requestSupplier, RetryingCall.Policy.forRead(timeout, waitMillis));
     }
 
-    private <Q, R> CompletableFuture<R> write(MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals) {
+    private <Q extends Message, R> CompletableFuture<R> write(
+            MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals) {
         return write(method, request, finalRefusals, ignored -> false);
     }
 
-    private <Q, R> CompletableFuture<R> write(
+    private <Q extends Message, R> CompletableFuture<R> write(
             MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals, Predicate<R> isProvisional) {
         return call(
                 method,
@@ -575,8 +588,12 @@ public final class TrothClient implements AutoCloseable {
                 new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, ignored -> false));
     }
 
-    private <Q, R> CompletableFuture<R> call(
+    private <Q extends Message, R> CompletableFuture<R> call(
             MethodDescriptor<Q, R> method, Supplier<Q> requestSupplier, RetryingCall.Policy<R> policy) {
-        return RetryingCall.start(pool, token, method, requestSupplier, policy).thenApply(List::getFirst);
+        return fieldSupport.sendIfSupported(
+                requestSupplier.get(),
+                this::getStatus,
+                () -> RetryingCall.start(pool, token, method, requestSupplier, policy)
+                        .thenApply(List::getFirst));
     }
 }

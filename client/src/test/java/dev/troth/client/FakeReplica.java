@@ -76,6 +76,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     final Queue<ListRoundUpdatesRequest> receivedFeedRequests = new ConcurrentLinkedQueue<>();
     final Queue<Long> receivedWaitMillis = new ConcurrentLinkedQueue<>();
     final Queue<String> receivedAuthorizations = new ConcurrentLinkedQueue<>();
+    volatile int rulesVersion = 3;
     volatile boolean paused;
     volatile BooleanSupplier ready = () -> true;
     volatile boolean tokenRevoked;
@@ -141,7 +142,7 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
                 response,
                 () -> ReplicaStatus.newBuilder()
                         .setReady(ready.getAsBoolean())
-                        .setRulesVersion(3)
+                        .setRulesVersion(rulesVersion)
                         .build());
     }
 

@@ -164,6 +164,8 @@ public enum Feature {
     AUTHENTICATED_ADMISSIONS(3),
     /** A token can have {@code expires_at}. */
     TOKEN_EXPIRY(4),
+    /** The effect feed stores a resource's former agents. No event depends on it, but all replicas must store equal rows. */
+    FORMER_AGENTS(5),
     /** An organization can leave, and can retire a peer. It applies to the rounds of every version. */
     RETIREMENT(4),
     /** The admission of a member has a receipt. */

@@ -27,7 +27,7 @@ final class TokenRegistrations {
         }
         Caller holder = Caller.newBuilder()
                 .setTokenName(request.getName())
-                .setRole(request.getRole())
+                .setRoleValue(request.getRoleValue())
                 .setSubject(request.getSubject().isEmpty() ? request.getName() : request.getSubject())
                 .build();
         return Command.newBuilder()

@@ -8,6 +8,7 @@ import dev.troth.node.api.ApiLimits;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.RequestFields;
 import dev.troth.protocol.json.InputErrors;
 import io.vertx.grpc.common.GrpcMessage;
 import java.io.ByteArrayInputStream;
@@ -53,7 +54,7 @@ final class GrpcPayloads {
         }
     }
 
-    /** As {@link #parse}, but refuses an oversized condition before its nodes are built. */
+    /** As {@link #parse}, but refuses an oversized condition before its nodes are built, and unknown fields in Troth's own requests. */
     static <T extends Message> T parseRequest(Parser<T> parser, byte[] bytes) {
         requireParsableSize(bytes.length);
         Descriptor type = parse(parser, bytes, 0, 0).getDescriptorForType();
@@ -61,7 +62,11 @@ final class GrpcPayloads {
         if (excess != null) {
             throw excess;
         }
-        return parse(parser, bytes, 0, bytes.length);
+        T request = parse(parser, bytes, 0, bytes.length);
+        if (type.getFile().getPackage().equals(Route.SERVICE.getFile().getPackage())) {
+            RequestFields.requireKnownFields(request);
+        }
+        return request;
     }
 
     static void requireParsableSize(int length) {
