@@ -234,6 +234,7 @@ class Round(RoundTerms, total=False):
     opened_by: str
     cancelled_by: str
     smallest_selection_kw: int
+    search_limited: bool
     pledged_by: str
     pledges_filtered: bool
     receipt_withheld: bool

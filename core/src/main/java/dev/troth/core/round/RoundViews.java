@@ -23,6 +23,7 @@ public final class RoundViews {
                 .setOpenedBy(round.getOpenerSubject())
                 .setCancelledBy(round.getCancelledBy())
                 .setSmallestSelectionKw(round.getSmallestSelectionKw())
+                .setSearchLimited(round.isSearchLimited())
                 .setDeliveredKwh(round.getDeliveries().totalKwh())
                 .setDeliveryCount(round.getDeliveries().pledgeCount())
                 .setSettled(round.isSettled());

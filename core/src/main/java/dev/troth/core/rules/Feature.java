@@ -90,6 +90,10 @@ public enum Feature {
     CAP_SUBSET_SEARCH(3),
     /** If that search finds no fit either, the cap rule uses branch and bound over amounts and conditions. */
     CAP_PACKING_SEARCH(4),
+    /** In a round with grants, caps and {@code max_kw} take the cheapest valid selection, and an abort states only what is proven. */
+    MERIT_ORDER_SEARCH(5),
+    /** A standby call is the cheapest valid one, and rests on no overdue owner. */
+    STANDBY_SEARCH(5),
 
     /** A header's digest covers the whole state, in a logical encoding. Version 1 chains the changed rows. */
     WHOLE_STATE_DIGEST(2),
