@@ -170,6 +170,8 @@ public enum Feature {
     TOKEN_EXPIRY(4),
     /** The effect feed stores a resource's former agents. No event depends on it, but all replicas must store equal rows. */
     FORMER_AGENTS(5),
+    /** The state has a row for each new token's secret, so the test for a reused secret needs no memory. */
+    TOKEN_SECRET_ROWS(5),
     /** An organization can leave, and can retire a peer. It applies to the rounds of every version. */
     RETIREMENT(4),
     /** The admission of a member has a receipt. */

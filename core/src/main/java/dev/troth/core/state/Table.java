@@ -38,6 +38,8 @@ public enum Table {
     RETIRED_ROUND(0x0C),
     ACCEPTED_PLEDGE_CHUNK(0x0D),
     GRANT(0x0E),
+    /** The id is the secret's hash, in hexadecimal. */
+    TOKEN_SECRET(0x2A),
     WARNING_TIMER(0x14),
     MONITORED_ROUND(0x15),
     UNREACHABLE_ROUND(0x16),
