@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -47,9 +48,6 @@ import java.util.stream.Stream;
  */
 final class ClosingWorkload {
     private static final List<String> NEWEST_IDS = List.of("a", "b", "c", "d");
-
-    /** The organization at each index stays at that version plus 1. */
-    private static final List<String> OLDER_IDS = List.of("v1", "v2", "v3");
 
     /** One unit for one second is 1 kWh. */
     private static final long UNIT_KW = 3_600;
@@ -67,6 +65,10 @@ final class ClosingWorkload {
 
     private final SplittableRandom random;
     private final boolean hasOlderVersions;
+
+    /** The organization at each index stays at that version plus 1. */
+    private final List<String> olderIds;
+
     private final int sharedPercent;
     private final int conditionPercent;
     private final Map<String, Integer> linkDelaysMillis = new HashMap<>();
@@ -80,16 +82,19 @@ final class ClosingWorkload {
     ClosingWorkload(long seed, Rules newestRules, EscrowLimits limits) {
         random = new SplittableRandom(seed);
         hasOlderVersions = drawChance(30);
+        olderIds = IntStream.range(1, newestRules.getVersion())
+                .mapToObj(version -> "v" + version)
+                .toList();
         sharedPercent = choose(List.of(30, 75, 100));
         conditionPercent = choose(List.of(0, 30, 60));
         federation = new TestFederation(
                 random.nextLong(),
                 hasOlderVersions ? Rules.VERSION_1 : newestRules,
                 limits,
-                Stream.concat(NEWEST_IDS.stream(), OLDER_IDS.stream().filter(_ -> hasOlderVersions))
+                Stream.concat(NEWEST_IDS.stream(), olderIds.stream().filter(_ -> hasOlderVersions))
                         .toArray(String[]::new));
         for (TestOrganization organization : federation.getOrganizations()) {
-            int olderIndex = OLDER_IDS.indexOf(organization.id);
+            int olderIndex = olderIds.indexOf(organization.id);
             organization.rules = olderIndex < 0 ? newestRules : Rules.decode(olderIndex + 1);
         }
     }
@@ -145,7 +150,7 @@ final class ClosingWorkload {
                 .addAllAudience(NEWEST_IDS);
         terms.setCapKw(drawChance(25) ? terms.getTargetKw() + UNIT_KW * random.nextInt(3) : 0);
         if (hasOlderVersions && drawChance(45)) {
-            terms.addAudience(choose(OLDER_IDS));
+            terms.addAudience(choose(olderIds));
         }
         roundIds.add(roundId);
         planCommand(federation.getTimeMillis(), roundId, createOpen(roundId, terms));
