@@ -138,7 +138,8 @@ def run_audits(cluster, recorder, troth, output_directory, round_ids):
     def verify_bundle(round_id):
         bundle_file = output_directory / f"{round_id.replace(':', '-')}.bundle"
         home = cluster.organizations[get_organization_id(round_id)]
-        run_command("audit", "export", round_id, "--output", bundle_file, token=home.admin_token)
+        options = ("--output", bundle_file, "--organization", get_organization_id(round_id))
+        run_command("audit", "export", round_id, *options, token=home.admin_token)
         run_command("audit", "verify", bundle_file)
 
     def create_backup(organization_id):

@@ -335,11 +335,12 @@ class CommandTest {
         ConfigFiles.writePublic(federationFile, federation);
         ClusterOrganization home = cluster.getOrganization("org-01");
 
-        Result result = runExactly("show org-01:forged --skip-membership-check --federation %s --url %s --token-file %s"
-                .formatted(
-                        federationFile,
-                        home.getUrls().getFirst(),
-                        home.directory().path().resolve("admin.token")));
+        Result result = runExactly(
+                "show org-01:forged --organization org-01 --skip-membership-check --federation %s --url %s --token-file %s"
+                        .formatted(
+                                federationFile,
+                                home.getUrls().getFirst(),
+                                home.directory().path().resolve("admin.token")));
 
         assertThat(result.err()).contains("the receipt for round org-01:forged is invalid");
     }

@@ -29,11 +29,14 @@ public final class ConnectionOptions extends FederationOptions {
     /** Each process starts at the first URL, so a failover must fit well within --timeout. */
     private static final int FAILOVER_TIMEOUT_DIVISOR = 4;
 
+    private static final String ORGANIZATION_VARIABLE = "TROTH_ORGANIZATION";
+
     @Option(
             names = "--organization",
             paramLabel = "ID",
-            defaultValue = "${env:TROTH_ORGANIZATION}",
-            description = "The organization to ask. Default: $TROTH_ORGANIZATION, or the one in the command's id.")
+            defaultValue = "${env:" + ORGANIZATION_VARIABLE + "}",
+            description = "The organization to ask, which issued the token. Default: $TROTH_ORGANIZATION or, with a"
+                    + " cluster directory, the one in the command's id.")
     @Nullable
     String organizationId;
 
@@ -126,19 +129,40 @@ public final class ConnectionOptions extends FederationOptions {
         return federation.getOrganizations(ids.indexOf(id));
     }
 
+    /** Whoever can read a cluster directory has the keys of all its organizations, so its tokens need no issuer. */
     public String readToken(String resolvedOrganizationId) {
+        Cluster cluster = openCluster();
         String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
         if (token != null) {
             if (token.isBlank()) {
                 throw InputErrors.create(
                         (tokenFile != null ? "--token-file=" + tokenFile : TOKEN_VARIABLE) + " is empty");
             }
+            if (cluster == null) {
+                requireNamedIssuer(organizationId, tokenFile == null ? System.getenv(ORGANIZATION_VARIABLE) : null);
+            }
             return token.strip();
         }
-        Cluster cluster = openCluster();
         if (cluster == null) {
             throw InputErrors.create("give --token-file, or set " + TOKEN_VARIABLE);
         }
         return cluster.getOrganization(resolvedOrganizationId).adminToken();
+    }
+
+    /**
+     * A secret does not name its issuer, and an id can name any organization, so only the user can say where a token may go.
+     *
+     * @param environmentIssuerId the organization that the environment names beside the token, if the token is from there
+     */
+    static void requireNamedIssuer(@Nullable String askedId, @Nullable String environmentIssuerId) {
+        if (askedId == null) {
+            throw InputErrors.create("give --organization or set " + ORGANIZATION_VARIABLE
+                    + " to the organization that issued the token; the token is sent only there");
+        }
+        if (environmentIssuerId != null && !environmentIssuerId.isEmpty() && !environmentIssuerId.equals(askedId)) {
+            throw InputErrors.create(
+                    "--organization=%s would get %s, which is set beside %s=%s; give --token-file with a token of %s"
+                            .formatted(askedId, TOKEN_VARIABLE, ORGANIZATION_VARIABLE, environmentIssuerId, askedId));
+        }
     }
 }

@@ -1,0 +1,24 @@
+# A command sends the user's token to another organization
+
+**Found by** a model that tested the control room's commands on real processes.
+
+**Symptom.** With `TROTH_FEDERATION` and a token of org-02, the manual's own `troth watch org-01:evening-peak` printed "the bearer token ... is unknown to org-01".
+So a replica of org-01 had received an admin secret of org-02. Members look at other homes' rounds all day, so this took no mistake.
+
+**Cause.** `ConnectionOptions` took the organization from the command's id, and gave it whichever token it had. A secret does not name its issuer.
+
+**Fix.** `ConnectionOptions.readToken` is the one place where a command gets a token. It now refuses unless `--organization` or `TROTH_ORGANIZATION` names the issuer.
+It also refuses `--organization` of another organization if both the token and the issuer come from the environment, because that is what a user would type next to see the home's view.
+A cluster directory is exempt: whoever reads it has every organization's keys.
+
+| Option | Why not |
+| --- | --- |
+| Put the issuer into the secret | Every existing token would stay unprotected, and callers may choose their own secrets |
+| Infer the organization only from ids that must be the user's own, such as a resource's or a replica's | A pasted id of a neighbor's resource would leak the token again. One rule is also easier to state |
+| Remember where a token was last accepted | The first use, and each new host, would be unprotected |
+
+**Cost.** Scripts that have a federation file and a token but name no organization now fail with exit status 1, before any connection, until they set `TROTH_ORGANIZATION`.
+That includes the `replica bootstrap` step of the deployment page, which now sets it. A user who names the wrong issuer beside `--token-file` still sends the token there: nothing on the host can tell.
+
+**Tests.** `ControlRoomCommandTest.sendsNoTokenToAnOrganizationThatOnlyAnIdNames` failed for each of its 11 commands without the fix.
+`ConnectionOptionsTest.keepsTheEnvironmentsTokenFromAnotherOrganization` covers the second rule.
