@@ -28,7 +28,7 @@ public final class RoundFeed {
      */
     public boolean poll(Duration wait, Consumer<RoundUpdate> listener) {
         // Each replica resolves these starts to its own present, so a long poll that fails over would skip updates.
-        if (getCursor().isEmpty() || getCursor().equals("now")) {
+        if (!hasPosition()) {
             ListRoundUpdatesResponse page = readPage(Duration.ZERO, listener);
             if (page.getUpdatesCount() > 0 || page.getHasMore() || wait.isZero()) {
                 return page.getHasMore();
@@ -43,6 +43,11 @@ public final class RoundFeed {
         page.getUpdatesList().forEach(listener);
         request.setAfter(page.getNextCursor());
         return page;
+    }
+
+    /** Returns false while the cursor is empty or {@code now}, which a later request would resolve to a later position. */
+    public boolean hasPosition() {
+        return !getCursor().isEmpty() && !getCursor().equals("now");
     }
 
     /** Returns the position after the last page that was handled. It is valid at every replica of the organization. */

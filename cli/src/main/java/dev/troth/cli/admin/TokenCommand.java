@@ -88,10 +88,10 @@ public final class TokenCommand {
                     .setName(resolveOwnName(token))
                     .setRole(Role.valueOf("ROLE_" + role))
                     .setSubject(subject);
-            if (expiry != null) {
-                request.setExpiresAtMillis(times.resolveMillis("--expires", expiry));
-            }
             var pending = new PendingSecret(connection, resolveId(token));
+            if (expiry != null) {
+                request.setExpiresAtMillis(pending.resolveExpiryMillis(expiry, times));
+            }
             try {
                 pending.writeFile();
             } catch (DeploymentException e) {

@@ -56,6 +56,10 @@ public final class TimeOptions {
         return resolveMillis(option, text, now);
     }
 
+    public boolean isPast(long timeMillis) {
+        return timeMillis < now.toEpochMilli();
+    }
+
     /** A time of day without a date gets the local date of {@code dateReference}. */
     private long resolveMillis(String option, String text, Instant dateReference) {
         try {

@@ -8,14 +8,17 @@ import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
 import dev.troth.proto.CheckResourceResponse;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.Role;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +61,13 @@ final class ImportCommand extends ClientCommand {
         sheet.notes().forEach(note -> getErr().println("troth: " + Text.sanitize(note)));
         Map<String, Resource> existing = ResourceCommand.fetchAllResources(client).stream()
                 .collect(Collectors.toMap(resource -> Identifiers.getName(resource.getId()), resource -> resource));
+        Map<String, Long> deletedVersions = fetchDeletedVersions(
+                client,
+                sheet.rows().stream()
+                        .map(ResourceRow::name)
+                        .filter(name -> !existing.containsKey(name))
+                        .toList());
+        boolean isAdmin = await(client.getStatus()).getCaller().getRole() == Role.ROLE_ADMIN;
         List<Resource> results = new ArrayList<>();
         List<PutResourceRequest> changes = new ArrayList<>();
         List<String> errors = new ArrayList<>();
@@ -69,15 +79,14 @@ final class ImportCommand extends ClientCommand {
                 if (terms.getCapacityKw() != previousTerms.getCapacityKw()) {
                     LimitKind.requireOthersKept(Set.of(LimitKind.CAPACITY), previousTerms, before.getTerms());
                 }
-                results.add(Resource.newBuilder()
+                results.add(predictResource(before, terms, isAdmin)
                         .setId(Identifiers.join(getOrganizationId(), row.name()))
-                        .setTerms(terms)
                         .build());
                 if (!terms.equals(previousTerms)) {
                     changes.add(PutResourceRequest.newBuilder()
                             .setName(row.name())
                             .setTerms(terms)
-                            .setIfVersion(before.getVersion())
+                            .setIfVersion(deletedVersions.getOrDefault(row.name(), before.getVersion()))
                             .build());
                 }
             } catch (IllegalArgumentException e) {
@@ -98,7 +107,43 @@ final class ImportCommand extends ClientCommand {
         return putResources(client, changes, results.size() - changes.size());
     }
 
-    /** Each row may fit alone. A resource cannot be deleted, so a partial import would keep the memory that it took. */
+    /** The listing omits a deleted resource, and a put creates it again only with its version. */
+    private static Map<String, Long> fetchDeletedVersions(TrothClient client, List<String> unlistedNames) {
+        Map<String, Long> versions = new HashMap<>();
+        for (List<String> batch : splitIntoBatches(unlistedNames)) {
+            var results = batch.stream()
+                    .map(name -> client.getResource(
+                            GetResourceRequest.newBuilder().setName(name).build()))
+                    .toList();
+            for (int index = 0; index < batch.size(); index++) {
+                try {
+                    Resource resource = await(results.get(index));
+                    if (resource.getDeleted()) {
+                        versions.put(batch.get(index), resource.getVersion());
+                    }
+                } catch (ApiException e) {
+                    // A new resource is not found. The row's check reports any other final refusal.
+                    if (e.getError().getRetryable()) {
+                        throw e;
+                    }
+                }
+            }
+        }
+        return versions;
+    }
+
+    /** Returns the terms and the ceiling after a put of {@code editedTerms}. */
+    private static Resource.Builder predictResource(Resource before, ResourceTerms editedTerms, boolean isAdmin) {
+        ResourceTerms previousCeiling = before.hasCeiling() ? before.getCeiling() : before.getTerms();
+        ResourceTerms ceiling = isAdmin ? editedTerms : previousCeiling;
+        ResourceTerms inForce = isAdmin && editedTerms.getCapacityKw() == previousCeiling.getCapacityKw()
+                ? LimitKind.copyLimits(before.getTerms(), editedTerms)
+                : editedTerms;
+        Resource.Builder result = Resource.newBuilder().setTerms(inForce);
+        return ceiling.equals(inForce) ? result : result.setCeiling(ceiling);
+    }
+
+    /** Each row may fit alone, and a partial import would keep the memory that it took. */
     private void requireMemory(List<CheckResourceResponse> estimates) {
         long addedBytes = estimates.stream()
                 .mapToLong(CheckResourceResponse::getAddedBytes)
@@ -172,8 +217,8 @@ final class ImportCommand extends ClientCommand {
         getErr().println("troth: " + request.getName() + ": " + problem);
     }
 
-    private static List<List<PutResourceRequest>> splitIntoBatches(List<PutResourceRequest> requests) {
-        return requests.stream()
+    private static <T> List<List<T>> splitIntoBatches(List<T> items) {
+        return items.stream()
                 .gather(Gatherers.windowFixed(MAX_CONCURRENT_REQUEST_COUNT))
                 .toList();
     }

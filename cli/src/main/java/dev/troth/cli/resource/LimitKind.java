@@ -48,6 +48,17 @@ enum LimitKind {
         }
     }
 
+    /** Returns {@code target} with the limits of {@code source}. */
+    static ResourceTerms copyLimits(ResourceTerms source, ResourceTerms target) {
+        return target.toBuilder()
+                .setCapacityKw(source.getCapacityKw())
+                .clearSchedule()
+                .addAllSchedule(source.getScheduleList())
+                .clearEnergyBudgets()
+                .addAllEnergyBudgets(source.getEnergyBudgetsList())
+                .build();
+    }
+
     private static boolean hasSameLimits(ResourceTerms first, ResourceTerms second) {
         return EnumSet.allOf(LimitKind.class).stream()
                 .allMatch(kind -> kind.getValue.apply(first).equals(kind.getValue.apply(second)));

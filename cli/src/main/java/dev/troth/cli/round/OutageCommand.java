@@ -11,7 +11,6 @@ import dev.troth.client.TrothClient;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.protocol.ApiException;
-import dev.troth.protocol.Identifiers;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,7 +44,7 @@ public final class OutageCommand extends ClientCommand {
     @Override
     protected int execute(TrothClient client) {
         var request = DeclineResourceRequest.newBuilder()
-                .setName(Identifiers.getName(resolveId(resource)))
+                .setName(resolveOwnName(resource))
                 .setWindow(times.resolveWindow("--window", window))
                 .setReason(reason)
                 .build();

@@ -10,6 +10,7 @@ import dev.troth.cli.common.Text;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.StandDown;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Times;
@@ -63,9 +64,26 @@ public final class RoundText {
         if (!round.hasRemainingKw()) {
             return "";
         }
-        boolean isBelowTarget = !round.hasStandDown()
+        boolean isBelowTarget = !hasStoodDown(round)
                 && round.getRemainingKw() < round.getTerms().getTargetKw();
         return " (" + formatPower(round.getRemainingKw()) + " remain" + (isBelowTarget ? ", BELOW TARGET)" : ")");
+    }
+
+    /** The target counts until the time of a stand-down. */
+    private static boolean hasStoodDown(Round round) {
+        StandDown order = round.getStandDown();
+        return round.hasStandDown()
+                && order.getAtMillis() <= Math.max(order.getOrderedAtMillis(), System.currentTimeMillis());
+    }
+
+    /** Returns what a decided round has committed, and what has happened to that since. */
+    static String formatCommitment(Round round) {
+        return round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
+                ? ABANDONMENT
+                : formatPower(round.getCommittedKw())
+                        + formatRemainder(round)
+                        + formatStandDown(round)
+                        + formatWarnings(round);
     }
 
     static String formatStandDown(Round round) {

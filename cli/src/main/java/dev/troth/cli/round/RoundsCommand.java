@@ -43,9 +43,7 @@ public final class RoundsCommand extends ClientCommand {
                         formatEnum(round.getStatus()),
                         formatPower(round.getTerms().getTargetKw()),
                         decided
-                                ? formatPower(round.getCommittedKw())
-                                        + RoundText.formatRemainder(round)
-                                        + RoundText.formatWarnings(round)
+                                ? RoundText.formatCommitment(round)
                                 : formatPower(round.getPledgedKw())
                                         + RoundText.formatPledgedScope(round, getOrganizationId()),
                         Times.formatTime(round.getTerms().getDeadlineMillis()));

@@ -73,11 +73,13 @@ public final class UpdatesCommand extends ClientCommand {
     protected int execute(TrothClient client) {
         requireKnownHome(client);
         RoundFeed feed = new RoundFeed(client, createRequest());
-        try (var hint = new ResumeHint(getErr(), cursor)) {
+        // A later run would resolve "now" again, and skip the updates in between.
+        try (var hint = new ResumeHint(getErr(), cursor.equals("now") ? null : cursor)) {
             boolean hasMore = true;
             while (hasMore || follow) {
+                // The hint gets a position before the first wait.
                 hasMore = feed.poll(
-                        follow ? FOLLOW_WAIT : Duration.ZERO,
+                        follow && feed.hasPosition() ? FOLLOW_WAIT : Duration.ZERO,
                         update -> print(update, out -> out.println(describe(update))));
                 // After a write error, the feed's cursor would skip the updates that were not printed.
                 if (getOut().checkError()) {
