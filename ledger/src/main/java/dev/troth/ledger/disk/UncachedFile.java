@@ -2,11 +2,22 @@ package dev.troth.ledger.disk;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.NonWritableChannelException;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Adapts reads at any position to direct I/O, whose positions, sizes and buffers must be aligned. For one thread. */
 final class UncachedFile implements DiskFile {
     private static final int READ_AHEAD_SIZE = 128 << 10;
+
+    /**
+     * The buffers of closed files, by alignment. Only a garbage collection frees a direct buffer, and a scrub causes too few. There are
+     * never more than the most files that were open at once.
+     */
+    private static final Map<Integer, Queue<ByteBuffer>> IDLE_BUFFERS = new ConcurrentHashMap<>();
 
     private final DiskFile file;
     private final AlignedReader reader;
@@ -16,6 +27,7 @@ final class UncachedFile implements DiskFile {
     private final ByteBuffer buffer;
 
     private long bufferPosition;
+    private boolean closed;
 
     /** Makes one read, which is short only at the end of the file. */
     interface AlignedReader {
@@ -26,11 +38,8 @@ final class UncachedFile implements DiskFile {
         this.file = file;
         this.reader = reader;
         this.alignment = alignment;
-        int size = Math.max(READ_AHEAD_SIZE, alignment);
-        this.buffer = ByteBuffer.allocateDirect(size + alignment)
-                .alignedSlice(alignment)
-                .slice(0, size)
-                .limit(0);
+        ByteBuffer idleBuffer = getIdleBuffers(alignment).poll();
+        this.buffer = (idleBuffer == null ? allocateBuffer(alignment) : idleBuffer).limit(0);
     }
 
     @Override
@@ -40,6 +49,9 @@ final class UncachedFile implements DiskFile {
 
     @Override
     public int read(long position, ByteBuffer destination) {
+        if (closed) {
+            throw new UncheckedIOException(new ClosedChannelException());
+        }
         long next = position;
         while (destination.hasRemaining() && (isBuffered(next) || fillBuffer(next))) {
             int offset = (int) (next - bufferPosition);
@@ -67,7 +79,22 @@ final class UncachedFile implements DiskFile {
 
     @Override
     public void close() {
-        file.close();
+        if (!closed) {
+            closed = true;
+            getIdleBuffers(alignment).add(buffer);
+            file.close();
+        }
+    }
+
+    private static Queue<ByteBuffer> getIdleBuffers(int alignment) {
+        return IDLE_BUFFERS.computeIfAbsent(alignment, ignored -> new ConcurrentLinkedQueue<>());
+    }
+
+    private static ByteBuffer allocateBuffer(int alignment) {
+        int size = Math.max(READ_AHEAD_SIZE, alignment);
+        return ByteBuffer.allocateDirect(size + alignment)
+                .alignedSlice(alignment)
+                .slice(0, size);
     }
 
     private boolean isBuffered(long position) {
