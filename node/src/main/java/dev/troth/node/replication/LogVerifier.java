@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 public final class LogVerifier {
     private final Disk disk;
     private final Deque<Segment> segments;
+    private final Predicate<Segment> isRetired;
     private long position;
 
-    LogVerifier(Disk disk, Collection<Segment> segments) {
+    /** {@code isRetired} accepts a segment only once its file has been renamed or deleted. */
+    LogVerifier(Disk disk, Collection<Segment> segments, Predicate<Segment> isRetired) {
+        this.isRetired = isRetired;
         this.disk = disk;
         this.segments = new ArrayDeque<>(segments);
     }
@@ -32,7 +36,7 @@ public final class LogVerifier {
             long startPosition = position;
             verifySegment(segment, Math.min(syncedLength, position + remainingBytes));
             remainingBytes -= position - startPosition;
-            if (position >= syncedLength || segment.isClosed()) {
+            if (position >= syncedLength || isRetired.test(segment)) {
                 segments.removeFirst();
                 position = 0;
             }
@@ -61,9 +65,9 @@ public final class LogVerifier {
         }
     }
 
-    /** A segment is closed before its file is renamed and overwritten. */
+    /** The file of a retired segment may be gone or overwritten. */
     private void requireRetired(Segment segment, @Nullable Exception cause) {
-        if (!segment.isClosed()) {
+        if (!isRetired.test(segment)) {
             throw new RecoverableCorruptionException(
                     "Raft log segment " + segment.getNumber() + " is corrupt at position=" + position
                             + "; the next start fetches its entries from the other replicas",

@@ -37,6 +37,10 @@ final class WriteAheadLog {
     private final Deque<String> spareNames = new ArrayDeque<>();
     private final List<Long> discardedNumbers = new ArrayList<>();
     private final BatchMirror mirror = new BatchMirror();
+
+    /** A {@link LogVerifier} must not skip a segment before its file has lost its name, or its directory sync would come too early. */
+    private final Object retirementLock = new Object();
+
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long lastRestoredNumber;
     private boolean synced;
@@ -138,7 +142,15 @@ final class WriteAheadLog {
 
     /** Any thread may call this. */
     LogVerifier createVerifier() {
-        return new LogVerifier(disk, segments);
+        synchronized (retirementLock) {
+            return new LogVerifier(disk, segments, this::isRetired);
+        }
+    }
+
+    private boolean isRetired(Segment segment) {
+        synchronized (retirementLock) {
+            return segment.isClosed();
+        }
     }
 
     long getSegmentLength() {
@@ -198,14 +210,16 @@ final class WriteAheadLog {
     /** Retires the oldest sealed segments, as long as they are {@code obsolete}. */
     void retireSegments(Predicate<Segment> obsolete) {
         while (segments.size() > 1 && obsolete.test(segments.getFirst())) {
-            Segment segment = segments.removeFirst();
-            segment.close();
-            String name = getSegmentName(segment.getNumber());
-            if (segment.getNumber() > lastRestoredNumber && spareNames.size() < MAX_SPARE_COUNT) {
-                disk.rename(name, name + SPARE_SUFFIX);
-                spareNames.add(name + SPARE_SUFFIX);
-            } else {
-                disk.delete(name);
+            synchronized (retirementLock) {
+                Segment segment = segments.removeFirst();
+                segment.close();
+                String name = getSegmentName(segment.getNumber());
+                if (segment.getNumber() > lastRestoredNumber && spareNames.size() < MAX_SPARE_COUNT) {
+                    disk.rename(name, name + SPARE_SUFFIX);
+                    spareNames.add(name + SPARE_SUFFIX);
+                } else {
+                    disk.delete(name);
+                }
             }
         }
     }

@@ -21,6 +21,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -237,6 +241,44 @@ class WriteAheadLogTest {
 
         log.syncAndMark();
         assertThat(open(createDiskWithUnreadablePage()).isCorrupt()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVerificationSyncsTheDirectoryOnlyAfterAConcurrentRetirement(boolean startsDuringRetirement) throws Exception {
+        Disk disk = new LocalDisk(directory);
+        List<String> durableNames = new CopyOnWriteArrayList<>();
+        var beforeRename = new AtomicReference<Runnable>(() -> {});
+        WriteAheadLog log = open(createProxy(Disk.class, (_, method, arguments) -> {
+            if (method.getName().equals("syncDirectory")) {
+                durableNames.clear();
+                durableNames.addAll(disk.listFiles());
+            } else if (method.getName().equals("rename")) {
+                beforeRename.get().run();
+            }
+            try {
+                return method.invoke(disk, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        }));
+        appendSegment(log, 1, 2);
+        appendSegment(log, 3);
+        flipBit(1, 9);
+        LogVerifier earlierVerifier = log.createVerifier();
+        var verification = new FutureTask<>(
+                () -> (startsDuringRetirement ? log.createVerifier() : earlierVerifier).verifyRecords(1 << 30));
+        beforeRename.set(() -> {
+            Thread thread = Thread.ofPlatform().start(verification);
+            while (thread.isAlive() && thread.getState() != Thread.State.BLOCKED) {
+                LockSupport.parkNanos(100_000);
+            }
+        });
+
+        log.retireSegments(_ -> true);
+
+        assertThat(verification.get()).isTrue();
+        assertThat(durableNames).doesNotContain(WriteAheadLog.getSegmentName(1));
     }
 
     private static void appendLargeEntry(WriteAheadLog log, long index) {
