@@ -361,12 +361,14 @@ public final class Replica implements ReplicaService {
         }
         stateTransfer.start(
                 loadedState, () -> history.getKeyHistory(config.organizationId()), peers::getMemberStatuses);
+        // Until the spare copier has run, no archived block is known to have another copy.
+        log.setRetainedHeight(1);
         log.start(new LogListener(), initialCertifiedHeight);
         history.start();
         repair.start(rebuilder::onRepairFailed);
         scrubber.start();
         startOffloader();
-        SpareBlockCopier.start(environment, history, repair, peers::getMemberStatuses, readiness::isCaughtUp);
+        SpareBlockCopier.start(environment, history, repair, log, peers::getMemberStatuses, readiness::isCaughtUp);
         clock.start();
         progress.start();
         peers.start();

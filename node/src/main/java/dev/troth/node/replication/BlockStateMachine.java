@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects committed blocks and key sets; it executes nothing. A snapshot omits only blocks that a majority has archived,
  * because a replica that installs it drops its own log. So a majority always holds each committed block, in a log or an archive.
+ * It also keeps the blocks from {@link ReplicatedLog#setRetainedHeight}.
  */
 final class BlockStateMachine implements StateMachine {
     private final CommittedBlocks blocks;
@@ -55,7 +56,8 @@ final class BlockStateMachine implements StateMachine {
         failures.run(() -> {
             RaftState state = raftState.get();
             long archivedHeight = Math.clamp(
-                    Math.min(blocks.getLastArchivedHeight(), blocks.getMajorityArchivedHeight()),
+                    blocks.computeDiscardableHeight(
+                            Math.min(blocks.getLastArchivedHeight(), blocks.getMajorityArchivedHeight())),
                     store.getSnapshot().getArchivedHeight(),
                     blocks.getHeight());
             RaftSnapshot manifest = RaftSnapshot.newBuilder()

@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed blocks that the log still holds. Any thread may read them and report the archived height. */
 final class CommittedBlocks {
+    /** Bounds the blocks that {@link #setRetainedHeight} keeps, because a member that installs a snapshot holds them in its heap. */
+    static final long MAX_RETAINED_BYTES = 64 << 20;
+
     private final NavigableMap<Long, LoggedBlock> blocks = new ConcurrentSkipListMap<>();
     private final AtomicLong archivedHeight = new AtomicLong();
     private final AtomicLong lastArchivedHeight = new AtomicLong();
     private volatile long discardedHeight;
+    private volatile long retainedHeight = Long.MAX_VALUE;
     private volatile ExecutionStatus executionStatus = ExecutionStatus.UNREPORTED;
     private long height;
     private long majorityArchivedHeight;
@@ -46,6 +50,24 @@ final class CommittedBlocks {
 
     void setMajorityArchivedHeight(long reported) {
         majorityArchivedHeight = reported;
+    }
+
+    void setRetainedHeight(long firstHeight) {
+        retainedHeight = firstHeight;
+    }
+
+    /** Returns the height, at most {@code maxHeight}, up to which no block is retained. Beyond the byte limit, the oldest are not. */
+    long computeDiscardableHeight(long maxHeight) {
+        long discardableHeight = maxHeight;
+        long retainedBytes = 0;
+        for (LoggedBlock block : blocks.headMap(maxHeight, true).descendingMap().values()) {
+            retainedBytes += block.getSize();
+            if (block.getHeight() < retainedHeight || retainedBytes > MAX_RETAINED_BYTES) {
+                break;
+            }
+            discardableHeight = block.getHeight() - 1;
+        }
+        return discardableHeight;
     }
 
     long getDiscardedHeight() {

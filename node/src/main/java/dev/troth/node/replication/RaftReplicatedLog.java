@@ -127,6 +127,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public void setRetainedHeight(long firstHeight) {
+        blocks.setRetainedHeight(firstHeight);
+    }
+
+    @Override
     public long getDiscardedHeight() {
         return blocks.getDiscardedHeight();
     }

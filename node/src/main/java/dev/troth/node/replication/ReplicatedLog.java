@@ -53,6 +53,9 @@ public interface ReplicatedLog {
      */
     void setArchivedHeight(long height, long lastHeight);
 
+    /** Keeps up to 64 MiB of archived blocks from {@code firstHeight} on, as their second local copy. Initially none are kept. */
+    void setRetainedHeight(long firstHeight);
+
     /** Returns the height up to which the log no longer holds the blocks. */
     long getDiscardedHeight();
 

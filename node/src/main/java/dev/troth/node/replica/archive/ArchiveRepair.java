@@ -87,7 +87,16 @@ public final class ArchiveRepair {
 
     @Nullable
     HeightRange findFirstDamagedRange() {
-        return archive.findDamagedRange(1);
+        return findDamagedRange(1);
+    }
+
+    @Nullable
+    HeightRange findDamagedRange(long minHeight) {
+        return archive.findDamagedRange(minHeight);
+    }
+
+    long getSkippedHeight() {
+        return archive.getSkippedHeight();
     }
 
     /** Returns the archived block, or null if it is offloaded or damaged. In the latter case its repair starts. Thread-safe. */

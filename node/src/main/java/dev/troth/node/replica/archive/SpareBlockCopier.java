@@ -1,7 +1,9 @@
 package dev.troth.node.replica.archive;
 
+import dev.troth.ledger.archive.HeightRange;
 import dev.troth.ledger.archive.SpareBlocks;
 import dev.troth.ledger.disk.Disk;
+import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.MemberStatus;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a second local copy of the blocks that a member has missed, until it has them. Such a block is on a bare majority,
- * where one lost disk and one damaged record would otherwise destroy it. Runs on its own executor.
+ * where one lost disk and one damaged record would otherwise destroy it. The Raft log keeps each block until it is copied
+ * or needs no copy. Runs on its own executor.
  */
 public final class SpareBlockCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpareBlockCopier.class);
@@ -45,6 +48,7 @@ public final class SpareBlockCopier {
     private final LongSupplier certifiedHeight;
     private final LongFunction<@Nullable ArchivedBlock> blockReader;
     private final ArchiveRepair repair;
+    private final ReplicatedLog log;
     private final Supplier<List<MemberStatus>> memberStatuses;
     private final BooleanSupplier isCaughtUp;
     private final Deque<Sample> samples = new ArrayDeque<>();
@@ -56,7 +60,7 @@ public final class SpareBlockCopier {
     /** The blocks up to this height are copied, or need no copy. */
     private long coveredHeight;
 
-    /** The blocks that a starting replica fetches were committed without it, and can be the whole history. */
+    /** The blocks that a starting replica's log lacks were covered earlier or committed without it, and can be the whole history. */
     private boolean skipsBlocks;
 
     /** {@code diskOpener} creates the directory if it does not exist. */
@@ -65,6 +69,7 @@ public final class SpareBlockCopier {
             LongSupplier certifiedHeight,
             LongFunction<@Nullable ArchivedBlock> blockReader,
             ArchiveRepair repair,
+            ReplicatedLog log,
             Supplier<List<MemberStatus>> memberStatuses,
             BooleanSupplier isCaughtUp) {
         this.diskOpener = diskOpener;
@@ -72,6 +77,7 @@ public final class SpareBlockCopier {
         this.certifiedHeight = certifiedHeight;
         this.blockReader = blockReader;
         this.repair = repair;
+        this.log = log;
         this.memberStatuses = memberStatuses;
         this.isCaughtUp = isCaughtUp;
         this.coveredHeight = spares.getLastHeight();
@@ -82,6 +88,7 @@ public final class SpareBlockCopier {
             Environment environment,
             ArchivedHistory history,
             ArchiveRepair repair,
+            ReplicatedLog log,
             Supplier<List<MemberStatus>> memberStatuses,
             BooleanSupplier isCaughtUp) {
         var copier = new SpareBlockCopier(
@@ -89,6 +96,7 @@ public final class SpareBlockCopier {
                 history::getCertifiedHeight,
                 history::fetchBlock,
                 repair,
+                log,
                 memberStatuses,
                 isCaughtUp);
         environment.createExecutor("spare-blocks").repeat(TICK_INTERVAL, copier::onTick);
@@ -114,22 +122,32 @@ public final class SpareBlockCopier {
     private void updateCopies() {
         List<MemberStatus> members = memberStatuses.get();
         Sample latest = new Sample(
-                certifiedHeight.getAsLong(),
+                // A restored backup is ahead of the log, whose discarded height is then not known yet.
+                Math.min(certifiedHeight.getAsLong(), log.getStatus().committedHeight()),
                 members.stream()
-                        .mapToLong(MemberStatus::getCertifiedHeight)
+                        // An incomplete member may lack any block below its certified height.
+                        .mapToLong(member -> member.getIncomplete() ? 0 : member.getCertifiedHeight())
                         .min()
                         .orElse(0));
         samples.addLast(latest);
         Sample oldest = samples.size() > LAG_TICK_COUNT ? samples.removeFirst() : samples.getFirst();
-        coveredHeight = Math.max(coveredHeight, skipsBlocks ? latest.certifiedHeight() : latest.minMemberHeight());
-        skipsBlocks &= !isCaughtUp.getAsBoolean();
-
-        if (repair.findFirstDamagedHeight() == null) {
-            spares.discardUntil(Math.min(oldest.minMemberHeight(), latest.minMemberHeight()));
-        } else {
-            repair.repairFromSpares(spares, MAX_STEP_BYTES);
+        coveredHeight = Math.max(coveredHeight, latest.minMemberHeight());
+        if (skipsBlocks) {
+            coveredHeight = Math.max(coveredHeight, log.getDiscardedHeight());
+            skipsBlocks = !isCaughtUp.getAsBoolean();
         }
-        copyBlocks((members.stream().allMatch(MemberStatus::getReporting) ? oldest : latest).certifiedHeight());
+        skipMissingBlocks();
+
+        // A silent member may have lost its disk since its last report.
+        boolean areAllComplete = members.stream().allMatch(member -> member.getReporting() && !member.getIncomplete());
+        if (repair.findFirstDamagedHeight() != null) {
+            repair.repairFromSpares(spares, MAX_STEP_BYTES);
+        } else if (areAllComplete) {
+            spares.discardUntil(
+                    samples.stream().mapToLong(Sample::minMemberHeight).reduce(oldest.minMemberHeight(), Math::min));
+        }
+        copyBlocks((areAllComplete ? oldest : latest).certifiedHeight());
+        log.setRetainedHeight(coveredHeight + 1);
         if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0
                 && spares.getSizeBytes() > 0
                 && spares.getUsableBytes() < LOW_SPACE_BYTES) {
@@ -138,6 +156,18 @@ public final class SpareBlockCopier {
                             + " spare_bytes={} usable_bytes={}",
                     spares.getSizeBytes(),
                     spares.getUsableBytes());
+        }
+    }
+
+    /**
+     * The copies wait for the repair of a damaged block only while the log holds it, and with it every later one. They do not wait for
+     * the blocks that a state transfer has skipped.
+     */
+    private void skipMissingBlocks() {
+        HeightRange missing = repair.findDamagedRange(coveredHeight + 1);
+        if (missing != null && missing.firstHeight() == coveredHeight + 1) {
+            long skippableHeight = Math.max(log.getDiscardedHeight(), repair.getSkippedHeight());
+            coveredHeight = Math.clamp(skippableHeight, coveredHeight, missing.lastHeight());
         }
     }
 

@@ -8,10 +8,14 @@ import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.SpareBlocks;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
+import dev.troth.node.replication.LogStatus;
+import dev.troth.node.replication.ReplicatedLog;
+import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.MemberStatus;
+import dev.troth.proto.ReplicaRole;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -19,6 +23,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +41,9 @@ class SpareBlockCopierTest {
     private SpareBlockCopier copier;
     private long certifiedHeight = 1;
     private long usableBytes = 100L << 30;
+    private MemberStatus member = SILENT_MEMBER;
+    private long discardedHeight;
+    private long retainedHeight;
 
     @BeforeEach
     void startCopier(@TempDir Path dataDirectory) {
@@ -47,9 +56,10 @@ class SpareBlockCopierTest {
         copier = new SpareBlockCopier(
                 this::openDisk,
                 () -> certifiedHeight,
-                SpareBlockCopierTest::createBlock,
-                new ArchiveRepair(archive, null, null),
-                () -> List.of(SILENT_MEMBER),
+                height -> archive.isDamaged(height) ? null : createBlock(height),
+                new ArchiveRepair(archive, Reflection.newProxy(SerialExecutor.class, (_, _, _) -> null), null),
+                createLog(),
+                () -> List.of(member),
                 () -> true);
         copier.onTick();
     }
@@ -87,9 +97,7 @@ class SpareBlockCopierTest {
     @ValueSource(longs = {100L << 30, 3L << 30, 1 << 20})
     void keepsAndAddsCopiesOfMissedBlocksHoweverLittleSpaceIsFree(long remainingBytes) throws IOException {
         certifiedHeight = 19_999;
-        for (int tickCount = 0; tickCount < 20; tickCount++) {
-            copier.onTick();
-        }
+        runTicks();
         Path oldestFile = spareDirectory.resolve(openDisk().listFiles().getFirst());
         // A sparse file, which takes no space.
         try (var file = new RandomAccessFile(oldestFile.toFile(), "rw")) {
@@ -104,6 +112,84 @@ class SpareBlockCopierTest {
                         .readBlocks(height -> height == 2 || height == 20_000, Long.MAX_VALUE)
                         .values())
                 .containsExactly(createBlock(2), createBlock(20_000));
+    }
+
+    @Test
+    void keepsAndAddsCopiesUntilTheMemberIsComplete() {
+        certifiedHeight = 3;
+        runTicks();
+        certifiedHeight = 4;
+        member = createMember(/* isReporting= */ true, /* isIncomplete= */ true);
+        runTicks();
+        assertThat(listCopiedHeights()).containsExactly(2L, 3L, 4L);
+
+        member = createMember(/* isReporting= */ true, /* isIncomplete= */ false);
+        runTicks();
+        assertThat(listCopiedHeights()).isEmpty();
+    }
+
+    @Test
+    void keepsCopiesIfTheMemberStopsReportingJustAfterItHasTheBlocks() {
+        certifiedHeight = 3;
+        runTicks();
+        member = createMember(/* isReporting= */ false, /* isIncomplete= */ false);
+        runTicks();
+
+        assertThat(listCopiedHeights()).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void copiesTheBlocksThatOnlyTheLogHadKeptBeforeARestart() {
+        member = MemberStatus.getDefaultInstance();
+        certifiedHeight = 5;
+        discardedHeight = 3;
+        restartCopier();
+
+        assertThat(listCopiedHeights()).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void theLogRetainsADamagedBlockAndLaterBlocksAreCopiedOnceItCannot() {
+        certifiedHeight = 5;
+        archive.appendAll(LongStream.rangeClosed(1, 5)
+                .mapToObj(SpareBlockCopierTest::createBlock)
+                .toList());
+        archive.reportDamage(3);
+        runTicks();
+        assertThat(retainedHeight).isEqualTo(3);
+
+        discardedHeight = 3;
+        runTicks();
+        assertThat(listCopiedHeights()).containsExactly(2L, 4L, 5L);
+        assertThat(retainedHeight).isEqualTo(6);
+    }
+
+    private MemberStatus createMember(boolean isReporting, boolean isIncomplete) {
+        return MemberStatus.newBuilder()
+                .setCertifiedHeight(certifiedHeight)
+                .setReporting(isReporting)
+                .setIncomplete(isIncomplete)
+                .build();
+    }
+
+    private void runTicks() {
+        for (int tickCount = 0; tickCount < 20; tickCount++) {
+            copier.onTick();
+        }
+    }
+
+    private Set<Long> listCopiedHeights() {
+        return new SpareBlocks(openDisk()).readBlocks(_ -> true, Long.MAX_VALUE).keySet();
+    }
+
+    private ReplicatedLog createLog() {
+        return Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> switch (method.getName()) {
+            case "getStatus" ->
+                new LogStatus(ReplicaRole.REPLICA_ROLE_FOLLOWER, 1, null, certifiedHeight, "", List.of());
+            case "getDiscardedHeight" -> discardedHeight;
+            case "setRetainedHeight" -> retainedHeight = (Long) arguments[0];
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
     }
 
     private Disk openDisk() {

@@ -10,11 +10,10 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A Raft snapshot discards a block that a majority has archived, even if its spare copy is not written yet. */
-class SpareCopyKnownIssueTest extends TwoOrganizationScenario {
+/** A block that one member has missed survives a damaged record at the second and the loss of the third disk. */
+class SpareCopyTest extends TwoOrganizationScenario {
     private static final String SEGMENT_NAME = "blocks-0000000000000000001.log";
 
     /** Exceeds the largest {@code snapshotInterval} of {@link SimulatedOrganization#SMALL_LOG_OPTIONS}. */
@@ -22,16 +21,12 @@ class SpareCopyKnownIssueTest extends TwoOrganizationScenario {
 
     private int resourceCount;
 
-    @Tag("known-issue")
     @Test
-    void losesABlockThatIsDamagedBeforeItsSpareCopyIfAnotherDiskIsLost() {
-        long firstMissedHeight = damageMissedBlockAndEraseLeader(/* copyDelay= */ ofSeconds(2));
+    void repairsABlockThatIsDamagedBeforeItsSpareCopy() {
+        damageMissedBlockAndEraseLeader(/* copyDelay= */ ofSeconds(2));
 
-        // Expected failure: every replica should become ready.
         assertThat(participant.getReplicas())
-                .noneMatch(replica -> replica.getStatus().getReady())
-                .filteredOn(replica -> replica.getStatus().getCertifiedHeight() == firstMissedHeight - 1)
-                .hasSizeGreaterThanOrEqualTo(2);
+                .allMatch(replica -> replica.getStatus().getReady());
     }
 
     @Test
@@ -42,8 +37,8 @@ class SpareCopyKnownIssueTest extends TwoOrganizationScenario {
                 .allMatch(replica -> replica.getStatus().getReady());
     }
 
-    /** Returns the height of the damaged block. {@code copyDelay} stalls the follower's spare copies. */
-    private long damageMissedBlockAndEraseLeader(Duration copyDelay) {
+    /** {@code copyDelay} stalls the follower's spare copies. */
+    private void damageMissedBlockAndEraseLeader(Duration copyDelay) {
         simulation.runFor(ofSeconds(3));
         SimulatedReplica leader = participant.findLeader();
         SimulatedReplica follower = findFollower();
@@ -52,7 +47,6 @@ class SpareCopyKnownIssueTest extends TwoOrganizationScenario {
                 .findFirst()
                 .orElseThrow();
         SimulatedStorage storage = follower.getMachine().getStorage();
-        long firstMissedHeight = participant.getCertifiedHeight() + 1;
         long position;
         try (DiskFile file = storage.openDisk(BlockArchive.DIRECTORY_NAME).open(SEGMENT_NAME)) {
             position = file.getSize() + 100;
@@ -70,7 +64,6 @@ class SpareCopyKnownIssueTest extends TwoOrganizationScenario {
         Runnable restartFollower = follower.beginOutage(SimulatedMachine::crash);
         List.of(restartFollower, restartLeader, restartLagging).forEach(Runnable::run);
         simulation.runFor(ofSeconds(60));
-        return firstMissedHeight;
     }
 
     private void appendBlocks() {
