@@ -72,6 +72,7 @@ final class ScrubCommand extends ClientCommand {
                 .map(ReplicaStatus::getArchive)
                 .map(archive -> archive.getScrubbedHeight()
                         + archive.getScrubbedStoreBytes()
+                        + archive.getScrubbedStateBytes()
                         + Math.min(archive.getDurableHeight(), requiredHeight)
                         - archive.getDamagedBlockCount())
                 .toList();

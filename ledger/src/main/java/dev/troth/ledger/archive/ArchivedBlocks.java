@@ -6,6 +6,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.LeafHasher;
+import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.stream.Batches;
 import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.ArchivedBlock;
@@ -13,6 +14,7 @@ import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.OutgoingBatch;
+import org.jspecify.annotations.Nullable;
 
 /** Checks an archived block against its header without executing it. */
 public final class ArchivedBlocks {
@@ -37,6 +39,15 @@ public final class ArchivedBlocks {
         }
         checkHash(
                 new StreamHeads(archived.getOutgoingList()).getRoot(), header.getStreamsRoot(), "streams_root", header);
+    }
+
+    /** Returns whether both blocks are known, and the {@code previous_hash} of {@code next} is not that of {@code previous}. */
+    static boolean isLinkBroken(@Nullable ArchivedBlock previous, @Nullable ArchivedBlock next) {
+        return previous != null
+                && next != null
+                && !Certificates.getTrustedHeader(next.getCertificate())
+                        .getPreviousHash()
+                        .equals(Hashes.hashHeader(previous.getCertificate().getHeader()));
     }
 
     static ByteString computeEventsRoot(ArchivedBlock archived, BlockHeader header, ByteString saltSeed)

@@ -3,6 +3,7 @@ package dev.troth.ledger.archive;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.key.Certificates;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,7 @@ public final class BlockArchive implements AutoCloseable {
     private volatile SegmentIndex tailIndex;
     private volatile long height;
     private volatile long syncedHeight;
+    private volatile long unlinkedHeight;
 
     BlockArchive(Disk disk, int blocksPerSegment, boolean writable) {
         this.disk = disk;
@@ -307,7 +310,7 @@ public final class BlockArchive implements AutoCloseable {
 
     /**
      * Reads a prefix of {@code range}, of about {@code maxBytes}, from the device, and durably records which of its blocks
-     * are damaged. Returns the last height that it has read.
+     * are damaged. It also updates {@link #getUnlinkedHeight}. Returns the last height that it has read.
      */
     public synchronized long verifyBlocks(HeightRange range, long maxBytes) {
         Segment segment = getSegment(range.firstHeight());
@@ -326,19 +329,64 @@ public final class BlockArchive implements AutoCloseable {
         long next = range.firstHeight();
         try (DiskFile file = disk.openUncached(segment.getLogName())) {
             RecordVerifier verifier = new RecordVerifier(file);
+            RecordHeader previousRecord = null;
+            Supplier<@Nullable ArchivedBlock> previousBlock = () -> findIntactBlock(range.firstHeight() - 1);
             for (; next <= lastHeight && verifier.getReadBytes() < maxBytes; next++) {
                 long blockHeight = next;
-                if (findRecord(file, segment, blockHeight, position -> verifier.verifyRecord(position, blockHeight))
-                                != null
-                        && (!damage.isDamaged(blockHeight) || findReadableBlock(blockHeight) != null)) {
+                RecordHeader record = findRecord(
+                        file, segment, blockHeight, position -> verifier.verifyRecord(position, blockHeight));
+                Supplier<@Nullable ArchivedBlock> block = () -> null;
+                if (record != null && (!damage.isDamaged(blockHeight) || findReadableBlock(blockHeight) != null)) {
                     damage.markIntact(blockHeight);
+                    block = verifier.createDecoder(blockHeight);
+                    // The blocks of one record were appended together, from one history.
+                    if (!record.equals(previousRecord)) {
+                        recordLink(blockHeight, ArchivedBlocks.isLinkBroken(previousBlock.get(), block.get()));
+                    }
                 } else {
                     reportDamage(blockHeight);
                 }
+                previousRecord = record;
+                previousBlock = block;
             }
         }
         storeMarkers();
         return next - 1;
+    }
+
+    /**
+     * Returns the first height at which {@link #verifyBlocks} has found a block that does not follow its predecessor, or 0. A broken
+     * link does not show which side is wrong, so neither counts as damaged.
+     */
+    public long getUnlinkedHeight() {
+        return unlinkedHeight;
+    }
+
+    /** Throws unless {@code blocks} form one hash chain with the intact local blocks before and after them. Call it before a repair. */
+    public void verifyLinks(long firstHeight, List<ArchivedBlock> blocks) throws VerificationException {
+        ArchivedBlock previous = findIntactBlock(firstHeight - 1);
+        for (int index = 0; index <= blocks.size(); index++) {
+            ArchivedBlock next = index < blocks.size() ? blocks.get(index) : findIntactBlock(firstHeight + index);
+            if (ArchivedBlocks.isLinkBroken(previous, next)) {
+                throw new VerificationException("the block at height=" + (firstHeight + index)
+                        + " does not follow the one before it; they are from different histories");
+            }
+            previous = next;
+        }
+    }
+
+    private void recordLink(long blockHeight, boolean isBroken) {
+        if (isBroken && (unlinkedHeight == 0 || blockHeight < unlinkedHeight)) {
+            unlinkedHeight = blockHeight;
+        } else if (!isBroken && blockHeight == unlinkedHeight) {
+            unlinkedHeight = 0;
+        }
+    }
+
+    private @Nullable ArchivedBlock findIntactBlock(long blockHeight) {
+        return blockHeight < 1 || blockHeight > height || damage.isDamaged(blockHeight)
+                ? null
+                : findReadableBlock(blockHeight);
     }
 
     /** Verifies about {@code maxBytes} of the blocks that share a segment with damage. Returns false if none was left. */

@@ -34,9 +34,11 @@ final class Records {
     static @Nullable ArchivedBlock read(DiskFile file, long position, long height) {
         RecordHeader header = findHeader(file, position, height);
         byte[] compressed = header == null ? null : readPayload(file, header);
-        if (header == null || compressed == null) {
-            return null;
-        }
+        return header == null || compressed == null ? null : decodeBlock(header, compressed, height);
+    }
+
+    /** Returns the block at {@code height} from a record's payload, or null if that is malformed. */
+    static @Nullable ArchivedBlock decodeBlock(RecordHeader header, byte[] compressed, long height) {
         try {
             byte[] bytes = new byte[header.uncompressedSize()];
             int size = DECOMPRESSOR.decompress(compressed, bytes);
@@ -83,14 +85,14 @@ final class Records {
         }
     }
 
-    private static @Nullable RecordHeader findHeader(DiskFile file, long position, long height) {
+    static @Nullable RecordHeader findHeader(DiskFile file, long position, long height) {
         long fileSize = file.getSize();
         RecordHeader header = position < 0 || position >= fileSize ? null : readHeader(file::read, position);
         return header != null && header.containsHeight(height) && header.getEndPosition() <= fileSize ? header : null;
     }
 
     /** Returns null if the payload fails its checksum. */
-    private static byte @Nullable [] readPayload(DiskFile file, RecordHeader header) {
+    static byte @Nullable [] readPayload(DiskFile file, RecordHeader header) {
         byte[] compressed = new byte[header.compressedSize()];
         file.read(header.position() + RecordHeader.SIZE, ByteBuffer.wrap(compressed));
         return computeChecksum(compressed, 0, compressed.length) == header.payloadChecksum() ? compressed : null;

@@ -3,6 +3,7 @@ package dev.troth.ledger.archive;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.store.LostObjectException;
 import dev.troth.ledger.store.MirroredStore;
+import dev.troth.ledger.store.StoreException;
 import dev.troth.proto.SegmentManifest;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -10,14 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over every copy of every offloaded segment. It replaces a damaged copy by an intact one. Not thread-safe. */
 public final class StoreScrub {
+    private final BlockArchive archive;
     private final OffloadedSegments segments;
     private final MirroredStore store;
+    private final String replicaId;
     private final Deque<ByteString> pendingHashes = new ArrayDeque<>();
     private @Nullable Segment segment;
     private long verifiedBytes;
     private long lostBlockCount;
 
-    public StoreScrub(BlockArchive archive, MirroredStore store) {
+    public StoreScrub(BlockArchive archive, MirroredStore store, String replicaId) {
+        this.archive = archive;
+        this.replicaId = replicaId;
         this.segments = archive.getOffloadedSegments();
         this.store = store;
     }
@@ -59,16 +64,22 @@ public final class StoreScrub {
         if (next == null) {
             return false;
         }
-        // The scrub of the local files reports a damaged manifest.
-        SegmentManifest manifest = segments.readManifest(next);
-        if (manifest != null) {
-            store.repairCopies(
-                    Manifests.getManifestKey(next),
-                    copy -> Manifests.decode(copy, next) != null,
-                    Manifests.encode(manifest.toBuilder().clearRetainedBlocks().build()));
-            pendingHashes.add(manifest.getIndexHash());
-            pendingHashes.addAll(manifest.getChunkHashesList());
+        if (segment == null) {
+            // The replica's offloader can probe at the same time, with the id alone.
+            store.requireDistinctStores(replicaId + "-scrub");
         }
+        SegmentManifest manifest = segments.readManifest(next);
+        if (manifest == null) {
+            // The archive's next verification either reads it, or makes the segment a missing one.
+            archive.reportDamage(next.firstHeight());
+            throw new StoreException("cannot read the local file " + next.getManifestName());
+        }
+        store.repairCopies(
+                Manifests.getManifestKey(next),
+                copy -> Manifests.decode(copy, next) != null,
+                Manifests.encode(manifest.toBuilder().clearRetainedBlocks().build()));
+        pendingHashes.add(manifest.getIndexHash());
+        pendingHashes.addAll(manifest.getChunkHashesList());
         segment = next;
         return true;
     }

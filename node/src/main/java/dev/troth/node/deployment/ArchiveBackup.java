@@ -280,6 +280,7 @@ public final class ArchiveBackup implements Closeable {
         for (int index = 0; index < blocks.size(); index++) {
             previousHash = acceptBlock(blocks.get(index), firstHeight + index, previousHash);
         }
+        archive.verifyLinks(firstHeight, blocks);
         archive.repairAll(firstHeight, blocks);
     }
 

@@ -13,7 +13,9 @@ import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.StateFiles;
 import dev.troth.node.store.RocksStateStore;
+import dev.troth.node.store.TableFiles;
 import dev.troth.node.tls.ExpiryClock;
 import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.TlsIdentity;
@@ -164,6 +166,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
             stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
         }
         return stateStore;
+    }
+
+    @Override
+    public StateFiles getStateFiles() {
+        return new TableFiles(openStateStore());
     }
 
     @Override

@@ -44,6 +44,7 @@ import dev.troth.node.replica.archive.BlockTransferServer;
 import dev.troth.node.replica.archive.CertificateFetcher;
 import dev.troth.node.replica.archive.CertificateRecovery;
 import dev.troth.node.replica.archive.EpochEndBarrier;
+import dev.troth.node.replica.archive.InitialArchiveCheck;
 import dev.troth.node.replica.archive.SegmentOffloader;
 import dev.troth.node.replica.archive.SkippedBlockVerifier;
 import dev.troth.node.replica.archive.SpareBlockCopier;
@@ -122,6 +123,7 @@ public final class Replica implements ReplicaService {
     private final BlockRebuilder rebuilder;
     private final ArchiveScrubber scrubber;
     private final ArchivedHistory history;
+    private final InitialArchiveCheck archiveCheck;
     private final CheckpointWriter checkpoints;
     private final PeerStreams peers;
     private final BlockSigner signer;
@@ -174,7 +176,7 @@ public final class Replica implements ReplicaService {
             archive.setStore(offload.store());
         }
         repair = new ArchiveRepair(archive, stages.archive(), transfers);
-        scrubber = new ArchiveScrubber(environment, archive, stages.archive(), repair, log);
+        scrubber = new ArchiveScrubber(environment, replicaId, archive, stages.archive(), repair, log);
         history = new ArchivedHistory(
                 archive,
                 stages.archive(),
@@ -182,6 +184,7 @@ public final class Replica implements ReplicaService {
                 repair,
                 executor.getLoadedChainState(),
                 log::setArchivedHeight);
+        archiveCheck = new InitialArchiveCheck(history, log, transfers);
         signer = new BlockSigner(replicaId, config.signingKeys());
         rebuilder = new BlockRebuilder(
                 environment,
@@ -242,6 +245,8 @@ public final class Replica implements ReplicaService {
                 history,
                 signer,
                 repair,
+                scrubber,
+                archiveCheck,
                 progress,
                 peers::getMaxReportedHeight,
                 stateTransfer::isCopyingHistory);
@@ -628,7 +633,11 @@ public final class Replica implements ReplicaService {
 
     private void onTransferResponse(TransferResponse response) {
         switch (response.getRequest().getPurpose()) {
-            case TRANSFER_PURPOSE_CERTIFY -> stages.publish().execute(() -> certificates.onResponse(response));
+            case TRANSFER_PURPOSE_CERTIFY ->
+                stages.publish().execute(() -> {
+                    archiveCheck.onResponse(response);
+                    certificates.onResponse(response);
+                });
             case TRANSFER_PURPOSE_EXECUTE -> {
                 pipeline.onFetchResponse(response);
                 rebuilder.onFetchResponse(response);
@@ -688,7 +697,7 @@ public final class Replica implements ReplicaService {
         public void tryInstall(
                 long height, List<Certificate> keyHistory, Runnable storeWriter, Consumer<Boolean> resultListener) {
             stages.publish().execute(() -> {
-                if (!canSkipBlocks() || !pipeline.canSkipTo(height)) {
+                if (!canSkipBlocks() || !archiveCheck.confirmBlocksUpTo(height) || !pipeline.canSkipTo(height)) {
                     resultListener.accept(false);
                     return;
                 }

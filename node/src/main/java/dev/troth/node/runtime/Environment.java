@@ -65,6 +65,11 @@ public interface Environment {
 
     StateStore openStateStore();
 
+    /** Returns null if the state store has no files. */
+    default @Nullable StateFiles getStateFiles() {
+        return null;
+    }
+
     /** Creates an empty store that no restart keeps. At most one exists at a time. */
     default StateStore createScratchStore() {
         return new MemoryStateStore();

@@ -207,6 +207,19 @@ public final class RocksStateStore implements StateStore {
         return batchWrite;
     }
 
+    /** Omits the files that a flush or a compaction is still writing. */
+    List<String> listTableFileNames() {
+        return runOperation(
+                "read",
+                () -> database.getLiveFilesMetaData().stream()
+                        .map(file -> new File(file.fileName()).getName())
+                        .toList());
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
     /** Returns the failure of an operation that found the database corrupt, or null. A query's failure halts nothing. */
     public @Nullable RuntimeException getCorruption() {
         return corruption;

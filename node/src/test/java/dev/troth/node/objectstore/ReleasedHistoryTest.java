@@ -74,7 +74,7 @@ class ReleasedHistoryTest {
 
             archive.setStore(store);
             assertThat(readBlocks(archive)).isEqualTo(expectedBlocks);
-            var scrub = new StoreScrub(archive, store);
+            var scrub = new StoreScrub(archive, store, "replica-1");
             while (scrub.verifyNextObject()) {
                 assertThat(store.getErrorCount()).isZero();
             }

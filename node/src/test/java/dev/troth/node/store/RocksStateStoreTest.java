@@ -75,6 +75,25 @@ class RocksStateStoreTest {
     }
 
     @Test
+    void verifiesTableFilesWithoutDiscardingTheDatabase() throws IOException {
+        writeCorruptTable();
+        try (var store = new RocksStateStore(directory)) {
+            var files = new TableFiles(store);
+            String damagedName = files.listFileNames().getFirst();
+            assertThatThrownBy(() -> files.verifyFile(damagedName)).hasMessageContaining("checksum mismatch");
+            assertThat(store.getCorruption()).isNull();
+
+            store.clear();
+            assertThat(files.verifyFile(damagedName)).isZero();
+            store.write(List.of(createRow("a", "1")));
+        }
+        try (var store = new RocksStateStore(directory)) {
+            var files = new TableFiles(store);
+            assertThat(files.verifyFile(files.listFileNames().getFirst())).isEqualTo(Files.size(findFile("*.sst")));
+        }
+    }
+
+    @Test
     void detectsALostWriteBeforeAnIntactOne() throws IOException, InterruptedException {
         long manifestSize;
         try (var store = new RocksStateStore(directory)) {

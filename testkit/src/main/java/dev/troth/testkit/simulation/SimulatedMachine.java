@@ -3,6 +3,7 @@ package dev.troth.testkit.simulation;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.OffloadSettings;
+import dev.troth.node.runtime.StateFiles;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ public final class SimulatedMachine {
 
     private int blocksPerSegment = BlockArchive.BLOCKS_PER_SEGMENT;
     private @Nullable OffloadSettings offloadSettings;
+    private @Nullable StateFiles stateFiles;
     private long clockOffsetMillis;
     private long monotonicOffsetNanos;
     private long suspendedNanos;
@@ -68,6 +70,16 @@ public final class SimulatedMachine {
     /** Applies from the next start. */
     public void setOffloadSettings(@Nullable OffloadSettings settings) {
         offloadSettings = settings;
+    }
+
+    @Nullable
+    StateFiles getStateFiles() {
+        return stateFiles;
+    }
+
+    /** The simulated state store has no files of its own for a scrub to read. */
+    public void setStateFiles(StateFiles files) {
+        stateFiles = files;
     }
 
     int getBlocksPerSegment() {

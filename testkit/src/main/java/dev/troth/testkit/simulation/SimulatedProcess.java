@@ -6,6 +6,7 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.StateFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,6 +131,11 @@ final class SimulatedProcess implements Environment {
     @Override
     public @Nullable OffloadSettings getOffloadSettings() {
         return machine.getOffloadSettings();
+    }
+
+    @Override
+    public @Nullable StateFiles getStateFiles() {
+        return machine.getStateFiles();
     }
 
     @Override

@@ -150,6 +150,7 @@ public final class ArchiveRepair {
                 continueRepair();
             } else if (firstHeight == requestedHeight && !response.hasChunk()) {
                 emptyResponseCount++;
+                transfers.rejectResponse(TransferPurpose.TRANSFER_PURPOSE_REPAIR);
             }
         });
     }
@@ -176,7 +177,7 @@ public final class ArchiveRepair {
         });
     }
 
-    /** Stores {@code blocks} up to the first that is invalid or not needed. Thread-safe. */
+    /** Stores {@code blocks} up to the first that is invalid or not needed, unless they contradict their neighbors. Thread-safe. */
     void repairRun(long firstHeight, List<ArchivedBlock> blocks, String source) {
         int count = 0;
         while (count < blocks.size()
@@ -184,9 +185,20 @@ public final class ArchiveRepair {
                 && isValidCopy(firstHeight + count, blocks.get(count))) {
             count++;
         }
-        if (count > 0) {
+        if (count > 0 && isLinked(firstHeight, blocks.subList(0, count), source)) {
             archive.repairAll(firstHeight, blocks.subList(0, count));
             LOGGER.info("Repaired an archived block from {}: height={} block_count={}", source, firstHeight, count);
+        }
+    }
+
+    /** The blocks that a site recovery has abandoned have valid certificates too. */
+    private boolean isLinked(long firstHeight, List<ArchivedBlock> blocks, String source) {
+        try {
+            archive.verifyLinks(firstHeight, blocks);
+            return true;
+        } catch (VerificationException exception) {
+            LOGGER.warn("Cannot repair the archive from {}: {}", source, exception.getMessage());
+            return false;
         }
     }
 

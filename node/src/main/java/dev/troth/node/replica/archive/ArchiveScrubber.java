@@ -10,6 +10,7 @@ import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.StateFiles;
 import dev.troth.proto.ArchiveStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the whole archive from the device, so that {@link ArchiveRepair} learns of damage in blocks that nobody else reads.
- * It makes a slow pass each day, and a fast one when an operator is about to give up another copy. Runs on the archive
+ * It also reads the Raft log, the state store and the history stores. It makes a slow pass each day, and a fast one when an operator is about to give up another copy. Runs on the archive
  * executor.
  */
 public final class ArchiveScrubber {
@@ -28,25 +29,31 @@ public final class ArchiveScrubber {
     private static final Duration REQUESTED_STEP_INTERVAL = Duration.ofMillis(1);
 
     private final Environment environment;
+    private final String replicaId;
     private final BlockArchive archive;
     private final SerialExecutor executor;
     private final ArchiveRepair repair;
     private final ReplicatedLog log;
     private final Supplier<SerialExecutor> storeExecutor;
+    private final Supplier<SerialExecutor> stateExecutor;
+    private volatile String stateDamage = "";
     private @Nullable Pass pass;
 
     public ArchiveScrubber(
             Environment environment,
+            String replicaId,
             BlockArchive archive,
             SerialExecutor executor,
             ArchiveRepair repair,
             ReplicatedLog log) {
         this.environment = environment;
+        this.replicaId = replicaId;
         this.archive = archive;
         this.executor = executor;
         this.repair = repair;
         this.log = log;
         this.storeExecutor = Suppliers.memoize(() -> environment.createExecutor("history-scrub"));
+        this.stateExecutor = Suppliers.memoize(() -> environment.createExecutor("state-scrub"));
     }
 
     public void start() {
@@ -55,6 +62,15 @@ public final class ArchiveScrubber {
                 startPass();
             }
         });
+    }
+
+    /** Returns the damage that a pass has found and that no repair ends, or an empty string. Thread-safe. */
+    public String describeLastingDamage() {
+        long unlinkedHeight = archive.getUnlinkedHeight();
+        return unlinkedHeight == 0
+                ? stateDamage
+                : "its archive has blocks of two histories, and the one at height=" + unlinkedHeight
+                        + " does not follow its predecessor";
     }
 
     /** Returns the progress of a pass that started at most {@code maxAge} ago, or else of a new one. Thread-safe. */
@@ -67,10 +83,11 @@ public final class ArchiveScrubber {
                     return ArchiveStatus.newBuilder()
                             .setDurableHeight(archive.getSyncedHeight())
                             .setScrubbedHeight(current.scrubbedHeight)
-                            .setScrubComplete(current.complete && stores.complete())
+                            .setScrubComplete(current.complete && stores.complete() && current.isStateComplete())
                             .setDamagedBlockCount(Math.clamp(
                                     repair.getDamagedCount() + stores.lostBlockCount(), 0, Integer.MAX_VALUE))
                             .setScrubbedStoreBytes(stores.verifiedBytes())
+                            .setScrubbedStateBytes(current.statePass == null ? 0 : current.statePass.getVerifiedBytes())
                             .setStoreError(stores.error())
                             .build();
                 },
@@ -81,11 +98,17 @@ public final class ArchiveScrubber {
         if (pass != null && pass.storePass != null) {
             pass.storePass.cancel();
         }
+        if (pass != null && pass.statePass != null) {
+            pass.statePass.cancel();
+        }
         Pass started = new Pass();
+        started.startStatePass();
         OffloadSettings offload = environment.getOffloadSettings();
         if (offload != null) {
             started.storePass = new StoreScrubPass(
-                    new StoreScrub(archive, offload.store()), storeExecutor.get(), () -> started.stepInterval);
+                    new StoreScrub(archive, offload.store(), replicaId),
+                    storeExecutor.get(),
+                    () -> started.stepInterval);
             started.storePass.start();
         }
         pass = started;
@@ -97,6 +120,7 @@ public final class ArchiveScrubber {
     private final class Pass {
         private final long startNanos = environment.getMonotonicNanos();
         private @Nullable StoreScrubPass storePass;
+        private @Nullable StateScrubPass statePass;
         private volatile Duration stepInterval = BACKGROUND_STEP_INTERVAL;
         private long scrubbedHeight;
         private @Nullable LogVerifier logVerifier;
@@ -118,6 +142,19 @@ public final class ArchiveScrubber {
             return new StoreScrubPass.Progress(0, 0, error, /* complete= */ isAllLocal);
         }
 
+        void startStatePass() {
+            StateFiles files = environment.getStateFiles();
+            if (files != null) {
+                statePass = new StateScrubPass(
+                        files, stateExecutor.get(), () -> stepInterval, damage -> stateDamage = damage);
+                statePass.start();
+            }
+        }
+
+        boolean isStateComplete() {
+            return statePass == null || statePass.isComplete();
+        }
+
         private void verifyLog() {
             if (logVerifier == null) {
                 logVerifier = log.createVerifier();
@@ -137,7 +174,7 @@ public final class ArchiveScrubber {
 
         /** The stores can take many days to read. Meanwhile, the pass repeats its local part each day. */
         private void startNextPass() {
-            if (storePass == null || storePass.getProgress().complete()) {
+            if ((storePass == null || storePass.getProgress().complete()) && isStateComplete()) {
                 startPass();
                 return;
             }
@@ -147,6 +184,9 @@ public final class ArchiveScrubber {
             hasRequestedRewrite = false;
             complete = false;
             stepInterval = BACKGROUND_STEP_INTERVAL;
+            if (isStateComplete()) {
+                startStatePass();
+            }
             executor.execute(this::runStep);
         }
 

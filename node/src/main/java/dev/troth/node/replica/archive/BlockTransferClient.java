@@ -88,6 +88,14 @@ public final class BlockTransferClient {
         return true;
     }
 
+    /** Sends the next request to another replica, because the caller could not use the blocks of the last response. */
+    synchronized void rejectResponse(TransferPurpose purpose) {
+        Transfer transfer = transfers.get(purpose);
+        if (transfer != null) {
+            transfer.satisfied = false;
+        }
+    }
+
     /** Returns how many consecutive unsuccessful requests reach every connected replica. */
     int getReplicaCount() {
         return otherReplicaIds.get().size();

@@ -124,7 +124,8 @@ public final class SegmentOffloader {
     private void startPass() {
         ChainState state = history.getChainState();
         // Until version 4 is active, the replica may return to a release that cannot read a manifest.
-        if (state == null || !state.getRules().includes(Rules.VERSION_4)) {
+        // The blocks before a broken link may be abandoned ones, which must not reach the stores.
+        if (state == null || !state.getRules().includes(Rules.VERSION_4) || archive.getUnlinkedHeight() > 0) {
             start();
             return;
         }

@@ -3,7 +3,9 @@ package dev.troth.node.replica.health;
 import dev.troth.core.block.ChainState;
 import dev.troth.node.clock.GroupClock;
 import dev.troth.node.replica.archive.ArchiveRepair;
+import dev.troth.node.replica.archive.ArchiveScrubber;
 import dev.troth.node.replica.archive.ArchivedHistory;
+import dev.troth.node.replica.archive.InitialArchiveCheck;
 import dev.troth.node.replica.certification.BlockSigner;
 import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
@@ -36,6 +38,8 @@ public final class Readiness {
     private final ArchivedHistory history;
     private final BlockSigner signer;
     private final ArchiveRepair repair;
+    private final ArchiveScrubber scrubber;
+    private final InitialArchiveCheck archiveCheck;
     private final ProgressMonitor progress;
     private final LongSupplier maxReportedHeight;
     private final BooleanSupplier isCopyingHistory;
@@ -53,6 +57,8 @@ public final class Readiness {
             ArchivedHistory history,
             BlockSigner signer,
             ArchiveRepair repair,
+            ArchiveScrubber scrubber,
+            InitialArchiveCheck archiveCheck,
             ProgressMonitor progress,
             LongSupplier maxReportedHeight,
             BooleanSupplier isCopyingHistory) {
@@ -64,6 +70,8 @@ public final class Readiness {
         this.history = history;
         this.signer = signer;
         this.repair = repair;
+        this.scrubber = scrubber;
+        this.archiveCheck = archiveCheck;
         this.progress = progress;
         this.maxReportedHeight = maxReportedHeight;
         this.isCopyingHistory = isCopyingHistory;
@@ -83,10 +91,17 @@ public final class Readiness {
                         (height, failure) -> {
                             probing = false;
                             if (failure == null) {
-                                requiredHeight = Math.min(requiredHeight, Math.max(minRequiredHeight, height));
+                                // An exception inside a future's stage would not halt the replica.
+                                executor.execute(() -> acceptReadHeight(height));
                             }
                         },
                         executor);
+    }
+
+    private void acceptReadHeight(long height) {
+        if (archiveCheck.allowsServingFrom(height)) {
+            requiredHeight = Math.min(requiredHeight, Math.max(minRequiredHeight, height));
+        }
     }
 
     public void onPublished(long height) {
@@ -168,6 +183,10 @@ public final class Readiness {
     }
 
     private String getMissingDataReason() {
+        String lastingDamage = scrubber.describeLastingDamage();
+        if (!lastingDamage.isEmpty()) {
+            return lastingDamage + "; it serves meanwhile, but treat its disk as damaged, and erase no other";
+        }
         if (isCopyingHistory.getAsBoolean() || history.lacksSkippedBlocks()) {
             return COPYING_REASON + ", and its archive lacks " + repair.getDamagedCount()
                     + " blocks; it votes and serves meanwhile, but erase no other disk";

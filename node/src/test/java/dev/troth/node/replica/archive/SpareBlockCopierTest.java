@@ -187,7 +187,10 @@ class SpareBlockCopierTest {
             case "getStatus" ->
                 new LogStatus(ReplicaRole.REPLICA_ROLE_FOLLOWER, 1, null, certifiedHeight, "", List.of());
             case "getDiscardedHeight" -> discardedHeight;
-            case "setRetainedHeight" -> retainedHeight = (Long) arguments[0];
+            case "setRetainedHeight" -> {
+                retainedHeight = (Long) arguments[0];
+                yield null;
+            }
             default -> throw new UnsupportedOperationException(method.getName());
         });
     }

@@ -6,14 +6,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.node.runtime.StateFiles;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,35 @@ class ArchiveScrubTest extends TwoOrganizationScenario {
         }
 
         assertThat(reportingReplicas).containsAll(participant.getReplicas());
+    }
+
+    @Test
+    void reportsADamagedStateFileUntilAPassFindsNone() {
+        Set<String> damagedNames = new HashSet<>(Set.of("second.sst"));
+        getReplica(0).getMachine().setStateFiles(new StateFiles() {
+            @Override
+            public List<String> listFileNames() {
+                return List.of("first.sst", "second.sst");
+            }
+
+            @Override
+            public long verifyFile(String name) throws IOException {
+                if (damagedNames.contains(name)) {
+                    throw new IOException("block checksum mismatch");
+                }
+                return 1 << 20;
+            }
+        });
+
+        ReplicaStatus status = runScrub(getReplica(0));
+        assertThat(status.getReady()).isFalse();
+        assertThat(status.getWaitReason()).contains("state store is damaged in file=second.sst");
+        assertThat(getReplica(0).getService().isServing()).isTrue();
+
+        damagedNames.clear();
+        status = runScrub(getReplica(0));
+        assertThat(status.getReady()).isTrue();
+        assertThat(status.getArchive().getScrubbedStateBytes()).isEqualTo(2 << 20);
     }
 
     @Test

@@ -348,6 +348,38 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThatPledgesClear();
     }
 
+    /** The continued history is shorter than the backup, or long enough for a state transfer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void haltsAReplicaThatIsRestoredFromABackupWithAbandonedBlocks(int laterBlockCount) {
+        network.isolate(listMachines(pair));
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        simulation.runFor(ofSeconds(5));
+        appendBlocks(pair.getFirst(), "abandoned", 60);
+        simulation.runFor(ofSeconds(1));
+        SimulatedStorage.Snapshot backup = takeSnapshot(pair.getFirst());
+        losePair();
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        appendBlocks(survivor, "continued", laterBlockCount);
+        for (int index = 0; index < 2; index++) {
+            simulation.runFor(ofSeconds(7));
+            appendBlocks(survivor, "checkpoint-" + index, 1);
+        }
+
+        assertThatThrownBy(() -> restoreBackup(restored.getFirst(), backup))
+                .hasStackTraceContaining("have different blocks at height=")
+                .hasStackTraceContaining("A backup from before a site recovery");
+    }
+
+    private void appendBlocks(SimulatedReplica replica, String namePrefix, int blockCount) {
+        for (int index = 0; index < blockCount; index++) {
+            call(replica, putResource(namePrefix + "-" + index));
+        }
+    }
+
     @Test
     void refusesTheFeedCursorsOfLostBlocks() {
         network.isolate(listMachines(pair));
@@ -502,7 +534,11 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                 pair.getFirst().getMachine().getStorage().takeSnapshot();
         losePair();
         restorePair();
-        SimulatedReplica holder = restored.getFirst();
+        restoreBackup(restored.getFirst(), snapshot);
+        return restored.getFirst();
+    }
+
+    private void restoreBackup(SimulatedReplica holder, SimulatedStorage.Snapshot snapshot) {
         Runnable restart = holder.beginOutage(SimulatedMachine::losePower);
         SimulatedStorage storage = holder.getMachine().getStorage();
         storage.restoreSnapshot(snapshot);
@@ -511,7 +547,6 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         storage.eraseStateStore();
         restart.run();
         simulation.runFor(ofSeconds(5));
-        return holder;
     }
 
     private void retireOrganization(SimulatedOrganization organization, SimulatedOrganization lost) {

@@ -1,0 +1,94 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.ScrubArchiveRequest;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An archive has a block of another history, with valid checksums and content. */
+class HistoryLinkTest extends ArchiveDamageScenario {
+    private static final long FOREIGN_HEIGHT = 10;
+
+    @BeforeEach
+    void createHistory() {
+        appendBlocks(20);
+        appendCheckpoint();
+        appendCheckpoint();
+    }
+
+    @Test
+    void aScrubReportsTheBrokenLinkAndReplacesNothing() {
+        SimulatedReplica replica = findFollower();
+        changeArchive(replica, HistoryLinkTest::storeForeignBlock);
+        ArchivedBlock foreign = replica.getHistory().readBlock(FOREIGN_HEIGHT);
+
+        startScrub(replica);
+
+        assertThat(replica.getStatus().getReady()).isFalse();
+        assertThat(replica.getStatus().getWaitReason()).contains("two histories", "height=" + FOREIGN_HEIGHT);
+        assertThat(replica.getHistory().readBlock(FOREIGN_HEIGHT)).isEqualTo(foreign);
+        assertThat(participant.findLeader().getStatus().getCompleteCopyCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aRepairRefusesABlockThatDoesNotLinkToItsNeighbors() {
+        ArchivedBlock expected = getReplica(2).getHistory().readBlock(FOREIGN_HEIGHT);
+        changeArchive(getReplica(1), HistoryLinkTest::storeForeignBlock);
+        long[] position = new long[1];
+        changeArchive(getReplica(0), archive -> {
+            // The block gets a record of its own, and its earlier record is superseded.
+            position[0] = getArchiveSize(getReplica(0).getMachine().getStorage());
+            archive.repair(FOREIGN_HEIGHT, expected);
+        });
+        Runnable restart = getReplica(2).beginOutage(SimulatedMachine::crash);
+        getReplica(0)
+                .getMachine()
+                .getStorage()
+                .corruptByte(BlockArchive.DIRECTORY_NAME, SEGMENT_NAME, position[0] + 100);
+
+        startScrub(getReplica(0));
+        assertThat(getReplica(0).getStatus().getDamagedBlockCount()).isOne();
+
+        restart.run();
+        simulation.runFor(ofSeconds(10));
+        assertThat(getReplica(0)
+                        .getHistory()
+                        .readBlock(FOREIGN_HEIGHT)
+                        .getCertificate()
+                        .getHeader())
+                .isEqualTo(expected.getCertificate().getHeader());
+    }
+
+    private void startScrub(SimulatedReplica replica) {
+        call(replica, service -> service.scrubArchive(ADMIN, ScrubArchiveRequest.getDefaultInstance()));
+        simulation.runFor(ofSeconds(5));
+    }
+
+    private void changeArchive(SimulatedReplica replica, Consumer<BlockArchive> change) {
+        Runnable restart = replica.beginOutage(SimulatedMachine::crash);
+        try (var archive = BlockArchive.open(replica.getMachine().getStorage().openDisk(BlockArchive.DIRECTORY_NAME))) {
+            change.accept(archive);
+        }
+        restart.run();
+        waitUntilReady(participant);
+    }
+
+    private static void storeForeignBlock(BlockArchive archive) {
+        ArchivedBlock.Builder block = archive.read(FOREIGN_HEIGHT).toBuilder();
+        block.getCertificateBuilder()
+                .setHeader(Certificates.getTrustedHeader(block.getCertificate()).toBuilder()
+                        .setPreviousHash(Hashes.ZERO)
+                        .build()
+                        .toByteString());
+        archive.repair(FOREIGN_HEIGHT, block.build());
+    }
+}

@@ -1,0 +1,55 @@
+package dev.troth.testkit.simulation.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.archive.StoreScrub;
+import dev.troth.ledger.store.MirroredStore;
+import dev.troth.proto.ArchiveStatus;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A scrub passes only if each of two distinct stores has every offloaded segment. */
+class StoreScrubTest extends OffloadScenario {
+    @BeforeEach
+    void offloadSegments() {
+        configureStores();
+        waitUntilOffloaded();
+    }
+
+    @Test
+    void failsIfAStoreIsReplacedByAnotherNameOfTheRemainingOne() {
+        configureStores(Duration.ZERO, List.of(firstStore, firstStore));
+
+        ArchiveStatus status = scrubArchive(getReplica(0));
+
+        assertThat(status.getScrubComplete()).isFalse();
+        assertThat(status.getStoreError()).contains("the same storage as another configured store");
+    }
+
+    @Test
+    void repeatsASegmentWhoseManifestWasUnreadableOnce() {
+        SimulatedReplica replica = findFollower();
+        var _ = replica.beginOutage(SimulatedMachine::crash);
+        SimulatedStorage storage = replica.getMachine().getStorage();
+        var emptyStore = new SimulatedObjectStore("empty");
+        String manifestName = listFiles(replica, ".manifest").getFirst();
+        try (var archive = BlockArchive.open(storage.openDisk(BlockArchive.DIRECTORY_NAME), BLOCKS_PER_SEGMENT)) {
+            var scrub = new StoreScrub(archive, new MirroredStore(List.of(firstStore, emptyStore), "org-2"), "test");
+            storage.openDisk(BlockArchive.DIRECTORY_NAME).rename(manifestName, "hidden");
+            assertThatThrownBy(scrub::verifyNextObject).hasMessageContaining(manifestName);
+
+            storage.openDisk(BlockArchive.DIRECTORY_NAME).rename("hidden", manifestName);
+            while (scrub.verifyNextObject()) {
+                assertThat(scrub.getLostBlockCount()).isZero();
+            }
+        }
+
+        assertThat(emptyStore.objects.keySet()).anyMatch(key -> key.contains("0000000000000000001"));
+    }
+}
