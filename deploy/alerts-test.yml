@@ -177,6 +177,21 @@ tests:
               summary: a has 5% of its disk free
               description: A replica halts when its disk is full, and the disks of a group fill at the same rate.
 
+  - name: spare copies alert above a tenth of the free space
+    interval: 1m
+    input_series:
+      - {series: 'troth_spare_bytes{instance="a"}', values: 50 100 200x3}
+      - {series: 'troth_disk_free_bytes{instance="a"}', values: 1000x5}
+    alert_rule_test:
+      - {alertname: TrothSpareCopiesFillDisk, eval_time: 2m, exp_alerts: []}
+      - alertname: TrothSpareCopiesFillDisk
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: Copies for an absent member equal 20% of the free disk of a
+              description: They grow until every member is complete. Start or replace that member, or add space.
+
   - name: a disk alerts if it fills in 10 days, and not if it fills in 100
     interval: 5m
     input_series:

@@ -162,6 +162,14 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
           description: "A replica halts when its disk is full, and the disks of a group fill at the same rate."
 
+      - alert: TrothSpareCopiesFillDisk
+        expr: troth_spare_bytes / troth_disk_free_bytes > 0.1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Copies for an absent member equal {{ $value | humanizePercentage }} of the free disk of {{ $labels.instance }}"
+          description: "They grow until every member is complete. Start or replace that member, or add space."
+
       - alert: TrothHistoryStoreErrors
         expr: increase(troth_history_store_errors_total[15m]) > 0
         labels: {severity: warning}

@@ -76,6 +76,9 @@ public final class StatusText {
         if (status.getCompleteCopyCount() > 0 && status.getCompleteCopyCount() < status.getMembersCount()) {
             clauses.add(status.getCompleteCopyCount() + " of " + status.getMembersCount()
                     + " members have a complete copy");
+            if (status.getSpareBytes() >= 1 << 20) {
+                clauses.add((status.getSpareBytes() >> 20) + " MiB of spare copies, which grow until all have one");
+            }
         }
         if (!unreachableIds.isEmpty()) {
             clauses.add("cannot reach " + String.join(", ", unreachableIds));

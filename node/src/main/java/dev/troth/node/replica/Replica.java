@@ -146,6 +146,7 @@ public final class Replica implements ReplicaService {
     private final DiskDeclarations declarations;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
+    private volatile @Nullable SpareBlockCopier spareCopier;
     /** Confined to the publish executor. */
     private boolean isLogMirrored;
 
@@ -373,7 +374,8 @@ public final class Replica implements ReplicaService {
         repair.start(rebuilder::onRepairFailed);
         scrubber.start();
         startOffloader();
-        SpareBlockCopier.start(environment, history, repair, log, peers::getMemberStatuses, readiness::isCaughtUp);
+        spareCopier = SpareBlockCopier.start(
+                environment, history, repair, log, peers::getMemberStatuses, readiness::isCaughtUp);
         clock.start();
         progress.start();
         peers.start();
@@ -477,6 +479,7 @@ public final class Replica implements ReplicaService {
     @Override
     public ReplicaStatus getStatus() {
         List<MemberStatus> members = peers.getMemberStatuses();
+        SpareBlockCopier copier = spareCopier;
         ReplicaStatus.Builder status = readiness
                 .describe()
                 .setOrganizationId(config.organizationId())
@@ -486,6 +489,7 @@ public final class Replica implements ReplicaService {
                 .setCompleteCopyCount((int) members.stream()
                         .filter(member -> member.getReporting() && !member.getIncomplete())
                         .count())
+                .setSpareBytes(copier == null ? 0 : copier.getSizeBytes())
                 .setDamagedBlockCount(repair.getDamagedCount());
         return VersionStatus.addVersions(status, config, history.getChainState())
                 .build();

@@ -132,6 +132,10 @@ final class PrometheusMetrics {
                 "Members that are not known to hold the state and every block",
                 status -> status.getMembersCount() - status.getCompleteCopyCount());
         addStatusGauge(
+                "spare.bytes",
+                "Size of the second copies of blocks that a member lacks",
+                status -> status.getSpareBytes());
+        addStatusGauge(
                 "leader",
                 "1 if the replica leads",
                 status -> status.getRole() == ReplicaRole.REPLICA_ROLE_LEADER ? 1 : 0);

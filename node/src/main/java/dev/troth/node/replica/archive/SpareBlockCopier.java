@@ -40,6 +40,9 @@ public final class SpareBlockCopier {
     /** Below this, a warning precedes the halt for a full disk. A copy is never deleted to free space. */
     private static final long LOW_SPACE_BYTES = 4L << 30;
 
+    /** The warning also comes once the copies exceed the free space divided by this, which leaves time on a disk of any size. */
+    private static final int FREE_SPACE_RATIO = 10;
+
     private static final int WARNING_INTERVAL_TICK_COUNT = 240;
 
     private record Sample(long certifiedHeight, long minMemberHeight) {}
@@ -56,6 +59,7 @@ public final class SpareBlockCopier {
     private SpareBlocks spares;
     private boolean directoryMissing;
     private long tickCount;
+    private volatile long sizeBytes;
 
     /** The blocks up to this height are copied, or need no copy. */
     private long coveredHeight;
@@ -84,7 +88,7 @@ public final class SpareBlockCopier {
         this.skipsBlocks = spares.getSizeBytes() == 0;
     }
 
-    public static void start(
+    public static SpareBlockCopier start(
             Environment environment,
             ArchivedHistory history,
             ArchiveRepair repair,
@@ -100,6 +104,12 @@ public final class SpareBlockCopier {
                 memberStatuses,
                 isCaughtUp);
         environment.createExecutor("spare-blocks").repeat(TICK_INTERVAL, copier::onTick);
+        return copier;
+    }
+
+    /** Returns the size of the copies as of the last tick. Thread-safe. */
+    public long getSizeBytes() {
+        return sizeBytes;
     }
 
     public void onTick() {
@@ -148,14 +158,24 @@ public final class SpareBlockCopier {
         }
         copyBlocks((areAllComplete ? oldest : latest).certifiedHeight());
         log.setRetainedHeight(coveredHeight + 1);
-        if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0
-                && spares.getSizeBytes() > 0
-                && spares.getUsableBytes() < LOW_SPACE_BYTES) {
+        sizeBytes = spares.getSizeBytes();
+        if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0 && sizeBytes > 0) {
+            warnOfLowSpace(members);
+        }
+    }
+
+    private void warnOfLowSpace(List<MemberStatus> members) {
+        long usableBytes = spares.getUsableBytes();
+        if (usableBytes < Math.max(LOW_SPACE_BYTES, FREE_SPACE_RATIO * sizeBytes)) {
             LOGGER.warn(
-                    "The disk is almost full, and holds copies of blocks that a member lacks; start or replace that member, or add space:"
-                            + " spare_bytes={} usable_bytes={}",
-                    spares.getSizeBytes(),
-                    spares.getUsableBytes());
+                    "Copies of blocks that a member lacks are filling the disk; start or replace that member, or add space:"
+                            + " replicas={} spare_bytes={} usable_bytes={}",
+                    members.stream()
+                            .filter(member -> !member.getReporting() || member.getIncomplete())
+                            .map(MemberStatus::getReplicaId)
+                            .toList(),
+                    sizeBytes,
+                    usableBytes);
         }
     }
 

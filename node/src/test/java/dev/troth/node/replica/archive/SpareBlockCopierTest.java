@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +113,18 @@ class SpareBlockCopierTest {
                         .readBlocks(height -> height == 2 || height == 20_000, Long.MAX_VALUE)
                         .values())
                 .containsExactly(createBlock(2), createBlock(20_000));
+    }
+
+    @Test
+    @Tag("known-issue")
+    void copiesForADeadMemberOutgrowTheRemainingSpace() {
+        usableBytes = 1 << 10;
+        certifiedHeight = 1_000;
+
+        runTicks();
+
+        // Expected failure: the copies should not take the space without which the replica halts.
+        assertThat(copier.getSizeBytes()).isGreaterThan(usableBytes);
     }
 
     @Test

@@ -37,6 +37,20 @@ class SpareCopyTest extends TwoOrganizationScenario {
                 .allMatch(replica -> replica.getStatus().getReady());
     }
 
+    @Test
+    void reportsTheSizeOfTheCopiesUntilTheMemberHasReturned() {
+        Runnable restart = findFollower().beginOutage(SimulatedMachine::crash);
+        appendBlocks();
+        simulation.runFor(ofSeconds(3));
+        assertThat(participant.findLeader().getStatus().getSpareBytes()).isGreaterThan(100L * BATCH_BLOCK_COUNT);
+
+        restart.run();
+        waitUntilReady(participant);
+        simulation.runFor(ofSeconds(5));
+        assertThat(participant.getReplicas())
+                .allMatch(replica -> replica.getStatus().getSpareBytes() == 0);
+    }
+
     /** {@code copyDelay} stalls the follower's spare copies. */
     private void damageMissedBlockAndEraseLeader(Duration copyDelay) {
         simulation.runFor(ofSeconds(3));
