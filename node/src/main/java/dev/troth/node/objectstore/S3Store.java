@@ -23,6 +23,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket of an S3-compatible server. It contacts no host but the endpoint. */
 final class S3Store implements ObjectStore {
@@ -72,7 +73,8 @@ final class S3Store implements ObjectStore {
     public void putObject(String key, ByteString content) {
         try {
             client.putObject(
-                    request -> request.bucket(bucket).key(key),
+                    // A bucket with a default Object Lock retention refuses an upload without a checksum.
+                    request -> request.bucket(bucket).key(key).contentMD5(Md5Utils.md5AsBase64(content.toByteArray())),
                     RequestBody.fromContentProvider(content::newInput, content.size(), "application/octet-stream"));
         } catch (SdkException | UncheckedIOException e) {
             throw new StoreException(String.valueOf(e.getMessage()), e);

@@ -25,7 +25,12 @@ import java.net.SocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -89,6 +94,49 @@ class HistoryStoresTest {
                 .hasMessageContaining("mount or create it");
         assertThat(directory.resolve("a")).doesNotExist();
         assertThat(settings.localRetention()).isEqualTo(Duration.ofDays(7));
+    }
+
+    @Test
+    void givesTheGroupOfAGroupWritableDirectoryAccessToItsObjects() throws IOException {
+        Files.setPosixFilePermissions(
+                Files.createDirectory(directory.resolve("a")), PosixFilePermissions.fromString("rwxrwx---"));
+        Files.createDirectory(directory.resolve("b"));
+
+        openStores("{\"directory\": \"a\"}, {\"directory\": \"b\"}").store().putCopies(KEY, CONTENT);
+
+        try (var paths = Files.walk(directory.resolve("a"))) {
+            assertThat(paths.toList())
+                    .hasSize(4)
+                    .allSatisfy(path -> assertThat(Files.getPosixFilePermissions(path))
+                            .contains(PosixFilePermission.GROUP_READ, PosixFilePermission.GROUP_WRITE));
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void sendsTheChecksumThatABucketWithObjectLockRequires() throws IOException, NoSuchAlgorithmException {
+        List<String> checksums = new CopyOnWriteArrayList<>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        server.start();
+        try {
+            Files.createDirectory(directory.resolve("mount"));
+            writeCredentials("secret");
+            openStores(formatStores("http://127.0.0.1:" + server.getAddress().getPort()))
+                    .store()
+                    .putCopies(KEY, CONTENT);
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(checksums)
+                .containsExactly(Base64.getEncoder()
+                        .encodeToString(MessageDigest.getInstance("MD5").digest(CONTENT.toByteArray())));
     }
 
     @Test
