@@ -13,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ final class OffloadedSegments {
     private final Disk disk;
     private final int blocksPerSegment;
     private final NavigableSet<Long> firstHeights = new ConcurrentSkipListSet<>();
+
+    /** The segments of which no store has returned an object. Another replica may have uploaded them again, as other objects. */
+    private final Set<Long> unreadableFirstHeights = ConcurrentHashMap.newKeySet();
+
     private final ObjectCache cache = new ObjectCache(CACHED_OBJECT_COUNT);
     private volatile @Nullable SegmentManifest cachedManifest;
 
@@ -83,6 +89,16 @@ final class OffloadedSegments {
 
     void addSegment(Segment segment) {
         firstHeights.add(segment.firstHeight());
+        cachedManifest = null;
+    }
+
+    void markUnreadable(Segment segment) {
+        unreadableFirstHeights.add(segment.firstHeight());
+    }
+
+    /** Returns whether the segment was marked since the last call. */
+    boolean clearUnreadableMark(Segment segment) {
+        return unreadableFirstHeights.remove(segment.firstHeight());
     }
 
     void deleteManifest(Segment segment) {

@@ -66,6 +66,13 @@ public final class SegmentAdoption {
                 .orElse(null);
     }
 
+    /** Returns whether the archive already reads the segment from the objects that {@code published} names. */
+    public static boolean isAdopted(BlockArchive archive, SegmentManifest published) {
+        SegmentManifest local =
+                archive.getOffloadedSegments().readManifest(archive.getSegment(published.getFirstHeight()));
+        return local != null && local.toBuilder().clearRetainedBlocks().build().equals(published);
+    }
+
     /** Verifies about {@code maxBytes} of blocks, and returns whether all are verified. Discard this object if it throws. */
     public boolean verifyBlocks(long maxBytes) throws VerificationException {
         for (long bytes = 0; bytes < maxBytes && segment.containsHeight(nextHeight); nextHeight++) {

@@ -42,6 +42,7 @@ public final class StoreScrub {
                     .size();
         } catch (LostObjectException e) {
             lostBlockCount += current.blockCount();
+            segments.markUnreadable(current);
             pendingHashes.clear();
             throw e;
         }

@@ -44,7 +44,7 @@ public final class ArchiveRepair {
     /** Requests omit the blocks up to this height, unless a read needs one. */
     private volatile long deferredHeight;
 
-    /** A skipped block that a read needs, or 0. */
+    /** A missing block that a read needs, or 0. */
     private final AtomicLong urgentHeight = new AtomicLong();
 
     // Confined to the executor.
@@ -105,7 +105,7 @@ public final class ArchiveRepair {
         try {
             return archive.readLocal(height);
         } catch (CorruptBlockException | UncheckedIOException exception) {
-            if (height <= archive.getSkippedHeight()) {
+            if (archive.isDamaged(height)) {
                 urgentHeight.compareAndSet(0, height);
             }
             if (archive.reportDamage(height)) {

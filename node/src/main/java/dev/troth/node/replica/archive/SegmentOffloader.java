@@ -146,7 +146,8 @@ public final class SegmentOffloader {
     private void selectNextSegment() {
         do {
             firstHeight -= archive.getBlocksPerSegment();
-        } while (firstHeight >= 1 && (archive.isOffloaded(firstHeight) || isKnownToStay()));
+        } while (firstHeight >= 1
+                && (archive.isOffloaded(firstHeight) ? !archive.pollStoreFailure(firstHeight) : isKnownToStay()));
         if (firstHeight >= 1) {
             scheduleStep(Duration.ZERO, this::inspectSegment);
             return;
@@ -173,6 +174,10 @@ public final class SegmentOffloader {
     }
 
     private void inspectSegment() throws VerificationException {
+        if (archive.isOffloaded(firstHeight)) {
+            adoptLaterUpload();
+            return;
+        }
         HeightRange damage = archive.findDamagedRange(firstHeight);
         if (damage != null && damage.firstHeight() <= getLastHeight()) {
             SegmentManifest published = findPublishedManifest();
@@ -198,6 +203,16 @@ public final class SegmentOffloader {
             continueUpload(upload, successor.getPreviousHash());
         } else {
             selectNextSegment();
+        }
+    }
+
+    /** The stores may only be misconfigured, so the local manifest stays until other objects are verified. */
+    private void adoptLaterUpload() throws VerificationException {
+        SegmentManifest published = SegmentAdoption.findPublishedManifest(archive, settings.store(), firstHeight);
+        if (published == null || SegmentAdoption.isAdopted(archive, published)) {
+            selectNextSegment();
+        } else {
+            adoptDamagedSegment(published, /* pollCount= */ 0);
         }
     }
 

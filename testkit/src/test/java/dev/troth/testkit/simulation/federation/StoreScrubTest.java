@@ -7,10 +7,12 @@ import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.StoreScrub;
 import dev.troth.ledger.store.MirroredStore;
 import dev.troth.proto.ArchiveStatus;
+import dev.troth.proto.ArchivedBlock;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,38 @@ class StoreScrubTest extends OffloadScenario {
 
         assertThat(status.getScrubComplete()).isFalse();
         assertThat(status.getStoreError()).contains("the same storage as another configured store");
+    }
+
+    @Test
+    void adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost() {
+        SimulatedReplica restored = participant.findLeader();
+        ArchivedBlock expected = restored.getHistory().readBlock(2);
+        List<ArchivedBlock> backup = LongStream.rangeClosed(1, participant.getCertifiedHeight())
+                .mapToObj(restored.getHistory()::readBlock)
+                .toList();
+        firstStore.objects.clear();
+        secondStore.objects.clear();
+        Runnable restart = restored.beginOutage(SimulatedMachine::crash);
+        SimulatedStorage storage = restored.getMachine().getStorage();
+        storage.erase();
+        try (var archive = BlockArchive.open(storage.openDisk(BlockArchive.DIRECTORY_NAME), BLOCKS_PER_SEGMENT)) {
+            backup.forEach(archive::append);
+            archive.sync();
+        }
+        restart.run();
+        waitUntilReady(participant);
+        restartReplicas();
+        simulation.runUntil("it has uploaded", () -> restored.getHistory().isOffloaded(1), Duration.ofMinutes(11));
+
+        participant.getReplicas().forEach(this::scrubArchive);
+        simulation.runFor(Duration.ofSeconds(15));
+
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            ArchiveStatus status = scrubArchive(replica);
+            assertThat(status.getStoreError()).isEmpty();
+            assertThat(status.getScrubComplete()).isTrue();
+            assertThat(replica.getHistory().readBlock(2).getBlock()).isEqualTo(expected.getBlock());
+        }
     }
 
     @Test
