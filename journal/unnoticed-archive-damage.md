@@ -41,7 +41,7 @@ third never had. No design that serves with a bare majority survives the loss of
 
 ## Damage before the spare copy
 
-This is open. `troth simulate --seed 1883 --profile production` found it, with a snapshot every 16 entries; the default is 1,024.
+This was open in release 0.4.0, and is [fixed](block-discarded-before-spare-copy.md). `troth simulate --seed 1883 --profile production` found it, with a snapshot every 16 entries; the default is 1,024.
 
 Replica 2 was paused and missed block 4. A bit of that block flipped in replica 1's archive before the copier, which reads the archive, had
 copied it. The repair asked the paused replica first, and full disks halted the others within that request's timeout of 500 ms. A Raft snapshot

@@ -1,0 +1,16 @@
+# A segment that was restored from a backup was never adopted by the others
+
+**Found by** a model that tested history stores on real processes.
+
+**Symptom.** Both stores lost a segment. A replica that was restored from a backup uploaded it again, but the others gave 503 for its rounds and failed the scrub, for ever.
+
+**Cause.** A segment's bytes differ between replicas, so the new objects have other hashes. A replica never looked at the published manifest of a segment that it had offloaded.
+
+**Fix.** After a failed read or a lost object, the offloader's next pass reads the published manifest. If it differs, the usual adoption verifies every block in every store,
+and only then replaces the local manifest. The scrub that finds the loss still fails, and the next passes.
+
+Fetching the blocks from the restored replica was not built. It uploads them itself, as a follower after 10 minutes.
+
+**Test.** `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost`.
+
+**Cost.** One read of a manifest in each store, for each segment with a failed read, at most every 10 s.

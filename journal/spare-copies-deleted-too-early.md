@@ -1,0 +1,16 @@
+# Spare copies were deleted before the absent member had the blocks
+
+**Found by** a model that tested replication and storage on real processes.
+
+**Symptom.** About 2 s after an absent member installed a checkpoint, the others deleted all spare copies, although it lacked 823 blocks. A crash of that member, a
+damaged record and an erased disk then lost 11 certified blocks.
+
+**Cause.** The copier took a member's certified height as the height up to which it has every block. A state transfer raises that height above a gap.
+
+**Fix.** A member that reports `incomplete` counts with height 0. Copies are deleted only while every member reports and is complete, and only up to the least height of the
+last 2 s. Release 0.4.0 sends that flag too, so no message changes. Reporting the archive's complete height was rejected by reading: it ignores damage unless blocks were skipped.
+
+**Tests.** `SpareBlockCopierTest.keepsAndAddsCopiesUntilTheMemberIsComplete` and `keepsCopiesIfTheMemberStopsReportingJustAfterItHasTheBlocks`. The process script passed 1 of 1.
+
+**Cost** (argued). Every replica writes each new block twice for as long as any member is incomplete, which for a replacement can be days.
+See [spare copies fill the disk](spare-copies-fill-the-disk.md).
