@@ -51,7 +51,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Offers a battery to every open round as a shared pledge, and acts on its effects and notices. It can be killed and
- * restarted at any moment: pledge names derive from the round, and the effect feed resumes at a stored cursor. The
+ * restarted at any moment: pledge names derive from the round, and CURSOR_FILE holds the schedule. The
  * directory CURSOR_FILE.withdrawals has an empty file for each pledge that the agent itself has withdrawn.
  *
  * <p>Arguments: FEDERATION_FILE RESOURCE_ID CURSOR_FILE. The agent's token is in TROTH_TOKEN. Each process of a
@@ -80,13 +80,25 @@ public final class BatteryAgent {
                 .setToken(token);
         try (TrothClient client = builder.build();
                 TrothClient pledgeClient = builder.setTimeout(PLEDGE_TIMEOUT).build()) {
-            Resource battery = fetchResource(client, args[1]);
-            Thread.startVirtualThread(new Pledger(pledgeClient, battery, Path.of(args[2] + ".withdrawals"))::run);
+            // The runner must not wait for a request: its stored schedule holds during an outage too.
+            Thread.startVirtualThread(() ->
+                    new Pledger(pledgeClient, awaitResource(client, args[1]), Path.of(args[2] + ".withdrawals")).run());
             String instance = System.getenv().getOrDefault("TROTH_INSTANCE", "");
             new EffectRunner(client, args[1], Path.of(args[2]), instance, new Inverter(client, args[1])).run();
         } catch (ApiException e) {
             System.err.println("BatteryAgent: " + e.getMessage());
             System.exit(1);
+        }
+    }
+
+    private static Resource awaitResource(TrothClient client, String resourceId) {
+        while (true) {
+            try {
+                return fetchResource(client, resourceId);
+            } catch (ApiException e) {
+                System.err.println("cannot read the resource: " + e.getMessage());
+                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 Usage: TROTH_TOKEN=... python3 battery_agent.py FEDERATION_FILE RESOURCE_ID CURSOR_FILE
 
 The agent can be killed at any moment. A pledge's name derives from its round, so a restart repeats the pledge instead
-of making a second one, and the cursor is stored only after the effects before it have been handled. The directory
+of making a second one, and CURSOR_FILE holds the schedule of its effects. The directory
 CURSOR_FILE.withdrawals has an empty file for each pledge that the agent itself has withdrawn.
 """
 
@@ -316,11 +316,22 @@ def compute_overlap(*windows: Window) -> timedelta:
     return max(end - start, timedelta())
 
 
+def run_pledger(client: Client, resource_id: str, stopped: threading.Event, withdrawal_directory: Path) -> None:
+    while not stopped.is_set():
+        try:
+            resource = client.get_resource(resource_id.partition(":")[2])
+        except ApiError as error:
+            logger.warning("cannot read the resource: %s", error)
+            stopped.wait(RETRY_INTERVAL_SECONDS)
+        else:
+            Pledger(client, resource, stopped, withdrawal_directory).run()
+
+
 def run_agent(client: Client, pledge_client: Client, resource_id: str, cursor_file: Path) -> None:
     stopped = threading.Event()
-    resource = client.get_resource(resource_id.partition(":")[2])
-    pledger = Pledger(pledge_client, resource, stopped, Path(f"{cursor_file}.withdrawals"))
-    threading.Thread(target=pledger.run, daemon=True).start()
+    # The runner must not wait for a request: its stored schedule holds during an outage too.
+    arguments = (pledge_client, resource_id, stopped, Path(f"{cursor_file}.withdrawals"))
+    threading.Thread(target=run_pledger, args=arguments, daemon=True).start()
     try:
         instance = os.environ.get("TROTH_INSTANCE", "")
         EffectRunner(client, resource_id, cursor_file, Inverter(client, resource_id), instance).run()

@@ -15,7 +15,7 @@ from troth import ApiError, Client, UnknownResultError, VerificationError
 TIMEOUT_SECONDS = 60
 CURRENT_WINDOW = {"start": "2000-01-01T00:00:00Z", "end": "2999-01-01T00:00:00Z"}
 ENDED_WINDOW = {"start": "2000-01-01T00:00:00Z", "end": "2000-01-02T00:00:00Z"}
-END_OF_SCRIPT = ApiError("UNAUTHENTICATED", "the script has ended", retryable=False)
+END_OF_SCRIPT = SystemExit("the script has ended")
 
 spec = importlib.util.spec_from_file_location("agent", Path(__file__).parents[2] / "examples/python/battery_agent.py")
 assert spec is not None and spec.loader is not None
@@ -32,7 +32,7 @@ def create_window(start_hour: int, end_hour: int) -> dict[str, str]:
 
 
 def create_effect(name: str, window: dict[str, str] = CURRENT_WINDOW) -> dict[str, Any]:
-    return {"id": f"own:{name}", "round_id": "home:round", "kw": 1, "window": window}
+    return {"id": f"own:{name}", "round_id": "home:round", "resource": "own:battery", "kw": 1, "window": window}
 
 
 def create_notice(name: str, reason: str) -> dict[str, Any]:
@@ -50,7 +50,8 @@ def create_page(cursor: str, *entries: dict[str, Any]) -> dict[str, Any]:
 class ExampleAgentTest(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(mock.patch.object(agent, "logger", mock.create_autospec(logging.Logger, instance=True)))
-        self.runner_logger = self.enterContext(mock.patch("troth.runner.logger"))
+        self.runner_logger = self.enterContext(mock.patch("troth._reader.logger"))
+        self.enterContext(mock.patch("troth._schedule_state.logger"))
         self.cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
         self.actions: list[str] = []
         self.enterContext(
@@ -66,17 +67,28 @@ class ExampleAgentTest(unittest.TestCase):
         self.round_pages: queue.Queue[list[dict[str, str]]] = queue.Queue()
         self.addCleanup(self.round_pages.put, [])
         self.client.list_round_updates.side_effect = lambda *_: {"updates": self.round_pages.get(), "next_cursor": "1"}
-        self.client.respond_to_effect.side_effect = lambda effect_id, response, *_: self.actions.append(
-            f"{response} {effect_id}"
-        )
+        self.client.get_status.return_value = {"clock_time": "2001-01-01T00:00:00Z"}
+        self.client.respond_to_effect.side_effect = self.respond_to_effect
+        # No entry waits for a later page, however slow the machine is.
+        self.enterContext(mock.patch("troth._reader._MAX_BATCH_MILLIS", TIMEOUT_SECONDS * 1000))
+
+    def respond_to_effect(self, effect_id: str, response: str, *_: str) -> dict[str, Any]:
+        self.actions.append(f"{response} {effect_id}")
+        return {}
 
     def run_agent(self, pages: Any) -> None:
-        self.client.list_effects.side_effect = pages
-        with self.assertRaisesRegex(ApiError, "the script has ended"):
+        """`pages` is a function, or the list of the results that follow the empty list of active effects."""
+        self.client.list_effects.side_effect = pages if callable(pages) else [create_page(""), *pages]
+        with self.assertRaisesRegex(SystemExit, "the script has ended"):
             agent.run_agent(self.client, self.client, "own:battery", self.cursor_file)
 
     def test_handles_effects_while_round_feed_does_not_answer(self) -> None:
         self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
+        self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
+
+    def test_handles_effects_while_resource_cannot_be_read(self) -> None:
+        self.client.get_resource.side_effect = ApiError("UNAVAILABLE", "timeout", retryable=True)
+        self.run_agent([create_page("1", create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
 
     def test_bounds_requests_to_lost_home_and_serves_others(self) -> None:
@@ -247,7 +259,7 @@ class ExampleAgentTest(unittest.TestCase):
         self.client.get_pledge.return_value = {"condition_lost": True}
         pages = [create_page("1", create_effect("a")), create_page("2", create_notice("a", "CONDITION_LOST"))]
         self.run_agent([*pages, END_OF_SCRIPT])
-        self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a"])
+        self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a"] * 2)
 
     def test_discards_corrupt_cursor(self) -> None:
         for content in (bytes(4096), b"x" * 4096, b"\xff"):
@@ -257,7 +269,7 @@ class ExampleAgentTest(unittest.TestCase):
                 self.assertEqual(self.client.list_effects.call_args.args[1], "")
 
     def test_reports_unverifiable_ended_effect_and_continues(self) -> None:
-        self.client.get_pledge.side_effect = [VerificationError("unknown home"), {}]
+        self.client.get_pledge.side_effect = [{}, VerificationError("unknown home")]
         self.run_agent([create_page("1", create_effect("old", ENDED_WINDOW), create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
         self.assertIn("own:old", self.runner_logger.error.call_args.args)
@@ -272,11 +284,11 @@ class ExampleAgentTest(unittest.TestCase):
         self.run_agent([create_page("1", create_effect("a"), create_effect("b")), END_OF_SCRIPT])
         self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a", "ACKNOWLEDGED own:b", "schedule own:b"])
 
-    def test_keeps_cursor_until_effect_is_handled(self) -> None:
+    def test_keeps_effect_in_file_until_it_is_handled(self) -> None:
         self.client.respond_to_effect.side_effect = UnknownResultError("timeout")
         self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
-        self.assertEqual((self.actions, self.cursor_file.read_text()), ([], "1"))
-        self.assertEqual(self.client.list_effects.call_args.args[1], "1")
+        self.assertEqual(self.actions, [])
+        self.assertRegex(self.cursor_file.read_text(), '^2\neffect PENDING .*"own:a"')
 
     def test_declines_only_ended_effect_that_has_no_response(self) -> None:
         self.client.get_pledge.side_effect = [{"effect_response": "ACKNOWLEDGED"}, {}]
@@ -291,7 +303,7 @@ class ExampleAgentTest(unittest.TestCase):
 
     def test_cancels_nothing_for_warning_of_any_reason(self) -> None:
         reasons = ["HOME_UNREACHABLE", "UNACKNOWLEDGED", "CONDITION_AT_RISK", "TARGET_AT_RISK", "CLEARED", "NEWER"]
-        warning = {"effect_id": "own:a", "target_kw": 2, "unconfirmed_organizations": []}
+        warning = {"effect_id": "own:a", "window": CURRENT_WINDOW, "target_kw": 2, "unconfirmed_organizations": []}
         page = {**create_page("1", create_effect("a")), "warnings": [{**warning, "reason": name} for name in reasons]}
         self.run_agent([page, END_OF_SCRIPT])
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
@@ -299,11 +311,11 @@ class ExampleAgentTest(unittest.TestCase):
 
     def test_keeps_cursor_at_replica_that_refuses_include_warnings(self) -> None:
         self.cursor_file.write_text("1")
-        refusal = ApiError("INVALID_ARGUMENT", "unknown parameter", retryable=False)
-        self.run_agent([create_page("1"), refusal, create_page("2"), END_OF_SCRIPT])
+        refusal = ApiError("INVALID_ARGUMENT", "unknown parameter 'include_warnings'", retryable=False)
+        self.run_agent([refusal, create_page("2"), END_OF_SCRIPT])
         polls = self.client.list_effects.call_args_list[1:]  # The first call lists the active effects.
-        calls = [(call.args[1], call.kwargs["include_warnings"]) for call in polls]
-        self.assertEqual(calls, [("1", True), ("1", False), ("2", True)])
+        calls = [(call.args[1], call.kwargs.get("include_warnings")) for call in polls]
+        self.assertEqual(calls, [("1", True), ("1", None), ("2", True)])
 
     def test_acts_on_each_kind_of_notice(self) -> None:
         notices = [

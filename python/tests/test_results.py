@@ -91,6 +91,14 @@ class ResultTest(unittest.TestCase):
         self.set_replies((200, b'{"id": "org-01:r", "status": "ABORTED"}'))
         self.assertRaisesRegex(UnknownResultError, "no receipt", self.client.open_round, "r", {})
 
+    def test_reports_unknown_result_if_keys_cannot_be_read_after_write(self) -> None:
+        self.set_replies((200, b'{"id": "org-01:p", "round_id": "org-02:r", "status": "WITHDRAWN"}'))
+        failure = ApiError("UNAVAILABLE", "the admission timed out", retryable=True)
+        self.enterContext(mock.patch.object(self.client, "_fetch_keys", side_effect=failure))
+        self.assertRaisesRegex(UnknownResultError, "admission", self.client.withdraw_pledge, "org-02:r", "p")
+        self.set_replies((200, b'{"id": "org-02:r", "status": "ABORTED"}'))
+        self.assertRaisesRegex(UnknownResultError, "admission", self.client.cancel_round, "org-02:r")
+
     def test_rejects_effect_response_about_another_pledge(self) -> None:
         self.set_replies(create_pledge("ACCEPTED"))
         self.client.respond_to_effect("org-01:p", "DECLINED")

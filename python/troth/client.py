@@ -240,20 +240,32 @@ class Client:
         after: str = "",
         wait: float = 0,
         *,
-        include_warnings: bool = False,
+        include_warnings: bool | None = None,
         active: bool = False,
     ) -> EffectPage:
-        """Returns one page of the feed. Apply its effects, then its notices, then its warnings."""
-        flags = {"include_warnings": "true" if include_warnings else "", "active": "true" if active else ""}
+        """Returns one page of the feed. Apply its effects, then its notices, then its warnings.
+
+        With `include_warnings=False`, the cursor skips the warnings.
+        """
+        flags = {"active": "true" if active else ""}
+        if include_warnings is not None:
+            flags["include_warnings"] = "true" if include_warnings else "false"
         target = _build_target("effects", resource=resource, after=after, **flags)
         return cast(EffectPage, {"notices": [], **self._send_request(Request("GET", target, "effects"), wait)})
 
-    def respond_to_effect(self, effect_id: str, response: EffectResponse, reason: str = "", instance: str = "") -> None:
-        """`effect_id` is the pledge's id. A pledge can be declined from its round's deadline on."""
+    def respond_to_effect(
+        self, effect_id: str, response: EffectResponse, reason: str = "", instance: str = ""
+    ) -> Pledge:
+        """`effect_id` is the pledge's id. A pledge can be declined from its round's deadline on.
+
+        Returns the pledge without a receipt. Deliver nothing if it has `condition_lost`.
+        """
         body = {"response": response, "reason": reason, **({"instance": instance} if instance else {})}
         pledge = self._send_request(Request("PUT", _build_target("effects", effect_id, "response"), "id", body))
         with _report_failure_as_unknown():
             require_equal(pledge, {"id": effect_id})
+        pledge.pop("receipt", None)
+        return cast(Pledge, pledge)
 
     def report_delivery(self, effect_id: str, delivered_kwh: int, if_version: int = 0) -> int:
         """Returns the `delivery_version`, which a correction passes as `if_version`."""
@@ -320,10 +332,10 @@ class Client:
 
 @contextmanager
 def _report_failure_as_unknown() -> Iterator[None]:
-    """A response that cannot be verified does not show that its write failed."""
+    """A response that cannot be verified does not show that its write failed. Verifying it can need a read."""
     try:
         yield
-    except (VerificationError, KeyError, TypeError, ValueError) as error:
+    except (ApiError, VerificationError, KeyError, TypeError, ValueError) as error:
         raise UnknownResultError(f"the response cannot be verified: {error!r}") from error
 
 

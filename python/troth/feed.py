@@ -1,10 +1,18 @@
 """The durable feeds: of effects with their notices and warnings, and of rounds' openings and outcomes."""
 
+import logging
 from collections.abc import Callable
 
 from .client import Client
 from .errors import ApiError
 from .models import Effect, EffectNotice, EffectPage, EffectWarning, RoundFilter, RoundUpdate, RoundUpdatePage
+
+logger = logging.getLogger(__name__)
+
+
+def log_warning(warning: EffectWarning) -> None:
+    """Handles the warnings of an agent that has no callback for them."""
+    logger.warning("warning for effect_id=%s: reason=%s", warning["effect_id"], warning["reason"])
 
 
 class EffectFeed:
@@ -31,26 +39,27 @@ class EffectFeed:
 
         An effect whose decline is in the same page is left out. Acknowledge any other before delivering it: that raises
         INVALID_STATE if it has been declined since. If the request or a callback raises, `cursor` is unchanged.
+        Without `on_warning`, each warning is logged.
         """
-        page = self._fetch_page(wait, include_warnings=on_warning is not None)
+        page = self._fetch_page(wait)
         declined_ids = {notice["effect_id"] for notice in page["notices"] if notice["reason"] == "DECLINED"}
         for effect in page["effects"]:
             if effect["id"] not in declined_ids:
                 on_effect(effect)
         for notice in page["notices"]:
             on_notice(notice)
-        if on_warning is not None:
-            for warning in page.get("warnings", []):
-                on_warning(warning)
+        for warning in page.get("warnings", []):
+            (on_warning or log_warning)(warning)
         self.cursor = page["next_cursor"]
 
-    def _fetch_page(self, wait: float, include_warnings: bool) -> EffectPage:
+    def _fetch_page(self, wait: float) -> EffectPage:
         try:
-            return self._client.list_effects(self._resource, self.cursor, wait, include_warnings=include_warnings)
+            # Release 0.4.0 returns warnings only on request.
+            return self._client.list_effects(self._resource, self.cursor, wait, include_warnings=True)
         except ApiError as error:
             # Release 0.3.0 refuses include_warnings. No warning exists while a member runs it.
-            if include_warnings and error.code == "INVALID_ARGUMENT":
-                return self._fetch_page(wait, include_warnings=False)
+            if error.code == "INVALID_ARGUMENT" and "include_warnings" in error.message:
+                return self._client.list_effects(self._resource, self.cursor, wait)
             raise
 
 

@@ -3,13 +3,12 @@ package dev.troth.client;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
-import dev.troth.protocol.ApiException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -19,30 +18,50 @@ import java.util.stream.Collectors;
  * so make them idempotent on the effect's id.
  */
 public final class EffectFeed {
-    /** Neither method has a default: an agent that ignores notices can deliver what it must not. */
+    private static final System.Logger LOGGER = System.getLogger(EffectFeed.class.getName());
+
+    /** {@link #onNotice} has no default: an agent that ignores notices can deliver what it must not. */
     public interface Listener {
         /** Acknowledge the effect before delivering it. That fails with INVALID_STATE if it has been declined since. */
         void onEffect(Effect effect);
 
         /** Follows the effect, if that is delivered at all. */
         void onNotice(EffectNotice notice);
+
+        /**
+         * Reports a risk, and cancels nothing. It replaces the effect's previous warning, and can precede a deferred
+         * effect. The default logs it.
+         */
+        default void onWarning(EffectWarning warning) {
+            logWarning(warning);
+        }
     }
 
-    /** Also gets warnings. The feed requests none for a plain {@link Listener}. */
+    /** A listener that must handle warnings itself. */
     public interface WarningListener extends Listener {
-        /** Reports a risk, and cancels nothing. It replaces the effect's previous warning, and can precede a deferred effect. */
+        @Override
         void onWarning(EffectWarning warning);
     }
 
-    private final TrothClient client;
+    private final Function<ListEffectsRequest, ListEffectsResponse> listEffects;
     private final String resourceId;
     private String cursor;
     private boolean hasMore;
 
     EffectFeed(TrothClient client, String resourceId, String cursor) {
-        this.client = client;
+        this(request -> TrothClient.await(client.listEffects(request)), resourceId, cursor);
+    }
+
+    EffectFeed(Function<ListEffectsRequest, ListEffectsResponse> listEffects, String resourceId, String cursor) {
+        this.listEffects = listEffects;
         this.resourceId = resourceId;
         this.cursor = cursor;
+    }
+
+    static void logWarning(EffectWarning warning) {
+        LOGGER.log(
+                System.Logger.Level.WARNING,
+                "warning for effect_id=" + warning.getEffectId() + ": reason=" + warning.getReason());
     }
 
     /**
@@ -51,7 +70,7 @@ public final class EffectFeed {
      * If the request or the listener throws, the cursor is unchanged.
      */
     public void poll(Duration wait, Listener listener) {
-        ListEffectsResponse page = fetchNextPage(wait, listener instanceof WarningListener);
+        ListEffectsResponse page = pollPage(wait);
         Set<String> declinedIds = page.getNoticesList().stream()
                 .filter(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED)
                 .map(EffectNotice::getEffectId)
@@ -62,9 +81,11 @@ public final class EffectFeed {
             }
         }
         page.getNoticesList().forEach(listener::onNotice);
-        if (listener instanceof WarningListener warningListener) {
-            page.getWarningsList().forEach(warningListener::onWarning);
-        }
+        page.getWarningsList().forEach(listener::onWarning);
+        advancePast(page);
+    }
+
+    void advancePast(ListEffectsResponse page) {
         cursor = page.getNextCursor();
         hasMore = page.getHasMore();
     }
@@ -73,32 +94,25 @@ public final class EffectFeed {
      * A linearizable read waits for every committed block, and a common deadline has many pages. The feed only grows, so
      * a stale page continues it equally well, unless it is empty.
      */
-    private ListEffectsResponse fetchNextPage(Duration wait, boolean includeWarnings) {
+    ListEffectsResponse pollPage(Duration wait) {
         if (hasMore) {
-            ListEffectsResponse page = fetchPage(Duration.ZERO, includeWarnings, /* stale= */ true);
+            ListEffectsResponse page = fetchPage(Duration.ZERO, /* stale= */ true);
             if (page.getEffectsCount() + page.getNoticesCount() + page.getWarningsCount() > 0) {
                 return page;
             }
         }
-        return fetchPage(wait, includeWarnings, /* stale= */ false);
+        return fetchPage(wait, /* stale= */ false);
     }
 
-    private ListEffectsResponse fetchPage(Duration wait, boolean includeWarnings, boolean stale) {
-        try {
-            return TrothClient.await(client.listEffects(ListEffectsRequest.newBuilder()
-                    .setAfter(cursor)
-                    .setStale(stale)
-                    .setResource(resourceId)
-                    .setWaitMillis(wait.toMillis())
-                    .setIncludeWarnings(includeWarnings)
-                    .build()));
-        } catch (ApiException e) {
-            // Release 0.3.0 refuses include_warnings. No warning exists while a member runs it.
-            if (includeWarnings && e.getError().getCode() == ErrorCode.ERROR_CODE_INVALID_ARGUMENT) {
-                return fetchPage(wait, /* includeWarnings= */ false, stale);
-            }
-            throw e;
-        }
+    private ListEffectsResponse fetchPage(Duration wait, boolean stale) {
+        return listEffects.apply(ListEffectsRequest.newBuilder()
+                .setAfter(cursor)
+                .setStale(stale)
+                .setResource(resourceId)
+                .setWaitMillis(wait.toMillis())
+                // Release 0.4.0 returns warnings only on request.
+                .setIncludeWarnings(true)
+                .build());
     }
 
     /** Returns the position after the last page that was handled. It is valid at every replica of the organization. */

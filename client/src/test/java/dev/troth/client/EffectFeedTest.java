@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 
 class EffectFeedTest extends TwoReplicaFixture {
@@ -65,9 +66,9 @@ class EffectFeedTest extends TwoReplicaFixture {
     }
 
     @Test
-    void passesWarningsLastAndOmitsThemAtAReplicaThatRefusesTheOption() {
+    void passesWarningsLastToAPlainListener() {
         List<String> entries = new ArrayList<>();
-        var listener = new EffectFeed.WarningListener() {
+        var listener = new EffectFeed.Listener() {
             @Override
             public void onEffect(Effect effect) {
                 entries.add(effect.getId());
@@ -84,13 +85,25 @@ class EffectFeedTest extends TwoReplicaFixture {
             }
         };
         EffectFeed feed = client.openEffectFeed("", "");
-        first.refusesWarnings = true;
         feed.poll(Duration.ZERO, listener);
-        first.refusesWarnings = false;
         setNotice("1", NoticeReason.NOTICE_REASON_TARGET_LOST);
         feed.poll(Duration.ZERO, listener);
 
-        assertThat(entries).containsExactly("1", "2", "notice 1", "warning 2");
+        assertThat(entries).containsExactly("1", "warning 1", "2", "notice 1", "warning 2");
+    }
+
+    @Test
+    void logsAWarningThatNoListenerHandles() {
+        List<String> messages = new ArrayList<>();
+        Logger logger = Logger.getLogger(EffectFeed.class.getName());
+        logger.setFilter(record -> !messages.add(record.getMessage()));
+        try {
+            pollEntries(client.openEffectFeed("", ""));
+        } finally {
+            logger.setFilter(null);
+        }
+
+        assertThat(messages).singleElement().asString().startsWith("warning for effect_id=1: reason=");
     }
 
     private void setNotice(String effectId, NoticeReason reason) {

@@ -1,62 +1,113 @@
 package dev.troth.client;
 
+import static dev.troth.client.SimulatedEffectLog.RESOURCE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
-import dev.troth.proto.EffectWarning;
-import dev.troth.proto.Pledge;
-import dev.troth.proto.Window;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.WarningReason;
+import dev.troth.protocol.ApiErrors;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CancellationException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class EffectRunnerTest extends TwoReplicaFixture {
+/** The runner's threads and its real file. {@link RunnerScenarioTest} covers its decisions. */
+@Timeout(60)
+class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device {
+    private static final long DISTANT_MILLIS = 32_000_000_000_000L;
+
     @TempDir
     Path directory;
 
+    private final SimulatedEffectLog log = new SimulatedEffectLog();
+    private final List<String> stoppedIds = new CopyOnWriteArrayList<>();
+    private final Thread testThread = Thread.currentThread();
+
     @Test
     void readsNoEffectIfTheRulesHaveNoClaims() {
-        assertThatThrownBy(() -> runUntilStop("second")).hasMessageContaining("instance=second needs rules version 4");
+        assertThatThrownBy(new EffectRunner(client, "", getCursorFile(), "second", this)::run)
+                .hasMessageContaining("instance=second needs rules version 4");
 
         assertThat(first.receivedWaitMillis).isEmpty();
         assertThat(second.receivedWaitMillis).isEmpty();
     }
 
-    @Test
-    void stopsAtAScheduledStandDownWithoutANotice() {
-        first.effectPageFilter = (_, page) -> page.toBuilder()
-                .setEffects(
-                        0,
-                        Effect.newBuilder()
-                                .setId("org-01:p")
-                                .setRoundId("org-01:peak")
-                                .setWindow(Window.newBuilder().setEndMillis(Long.MAX_VALUE)))
-                .setWarnings(
-                        0, EffectWarning.newBuilder().setEffectId("org-01:p").setStandDownAtMillis(1))
-                .build();
-        second.effectPageFilter = first.effectPageFilter;
-        first.effectResponse = Pledge.newBuilder()
-                .setId("org-01:p")
-                .setEffectResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
-                .build();
-        second.effectResponse = first.effectResponse;
-
-        assertThatThrownBy(() -> runUntilStop("")).hasMessage("stopped org-01:p");
+    @ParameterizedTest
+    @ValueSource(strings = {"agent@host-a", "host-a:8080"})
+    void refusesAnInvalidInstance(String instance) {
+        assertThatThrownBy(() -> new EffectRunner(client, "", getCursorFile(), instance, this))
+                .hasMessageContaining("instance=" + instance + " must be empty or match");
     }
 
-    private void runUntilStop(String instance) throws InterruptedException {
-        var device = new EffectRunner.Device() {
-            @Override
-            public void onStart(Effect effect) {}
+    @Test
+    void stopsAtAScheduledStandDownWithoutANoticeBeforeItThrowsARefusal() throws Exception {
+        Files.writeString(getCursorFile(), "0");
+        log.issueEffect("own:p", DISTANT_MILLIS - 1, DISTANT_MILLIS);
+        log.addWarning("own:p", WarningReason.WARNING_REASON_STAND_DOWN, 1);
 
-            @Override
-            public void onStop(String effectId) {
-                throw new CancellationException("stopped " + effectId);
-            }
-        };
-        new EffectRunner(client, "", directory.resolve("cursor"), instance, device).run();
+        assertThatThrownBy(createRunner(request -> {
+                    if (!request.getAfter().equals("0")) {
+                        throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAUTHENTICATED, "expired");
+                    }
+                    return log.readFeed(0, 2);
+                })::run)
+                .hasMessageContaining("expired");
+
+        assertThat(stoppedIds).containsExactly("own:p");
+        assertThat(Files.readAllLines(getCursorFile()).getFirst()).isEqualTo("2");
+    }
+
+    @Test
+    void acknowledgesAndStoresNothingAfterRunHasEnded() throws Exception {
+        log.issueEffect("own:p", 1, DISTANT_MILLIS);
+        var reader = new CompletableFuture<Thread>();
+        var page = new CompletableFuture<ListEffectsResponse>();
+
+        assertThatThrownBy(createRunner(_ -> {
+                    reader.complete(Thread.currentThread());
+                    testThread.interrupt();
+                    return page.join();
+                })::run)
+                .isInstanceOf(InterruptedException.class);
+        page.complete(log.readFeed(0, 1));
+        reader.get().join();
+
+        assertThat(log.getPledge("own:p").getEffectResponse()).isEqualTo(EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
+        assertThat(getCursorFile()).doesNotExist();
+    }
+
+    /** No effect is active at its start. */
+    private EffectRunner createRunner(Function<ListEffectsRequest, ListEffectsResponse> readFeed) {
+        var api = new EffectReader.Api(
+                ReplicaStatus::getDefaultInstance,
+                request -> request.getActive() ? ListEffectsResponse.getDefaultInstance() : readFeed.apply(request),
+                request -> log.getPledge("own:" + request.getName()).build(),
+                log::applyResponse);
+        return new EffectRunner(api, RESOURCE_ID, getCursorFile(), "", this);
+    }
+
+    private Path getCursorFile() {
+        return directory.resolve("cursor");
+    }
+
+    @Override
+    public void onStart(Effect effect) {}
+
+    @Override
+    public void onStop(String effectId) {
+        stoppedIds.add(effectId);
     }
 }

@@ -80,7 +80,6 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile boolean paused;
     volatile BooleanSupplier ready = () -> true;
     volatile boolean tokenRevoked;
-    volatile boolean refusesWarnings;
     volatile BiFunction<ListEffectsRequest, ListEffectsResponse, ListEffectsResponse> effectPageFilter =
             (_, page) -> page;
     /** Answers a pledge, or throws {@link ApiException}, or a {@link StatusRuntimeException} as a proxy would. */
@@ -211,12 +210,6 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     /** Serves an endless feed in which the effect after cursor N has id N + 1, and a warning. */
     @Override
     public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
-        if (request.getIncludeWarnings() && refusesWarnings) {
-            response.onError(toStatus(ApiError.newBuilder()
-                    .setCode(ErrorCode.ERROR_CODE_INVALID_ARGUMENT)
-                    .build()));
-            return;
-        }
         receivedWaitMillis.add(request.getWaitMillis());
         String next = Integer.toString(request.getAfter().isEmpty() ? 1 : Integer.parseInt(request.getAfter()) + 1);
         answer(

@@ -1,0 +1,389 @@
+package dev.troth.client;
+
+import static java.lang.System.Logger.Level.ERROR;
+
+import dev.troth.client.ScheduleState.Entry;
+import dev.troth.client.ScheduleState.Phase;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.NoticeReason;
+import dev.troth.proto.WarningReason;
+import dev.troth.protocol.Identifiers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives a device from the stored schedule and the clock. It sends no request. Python's {@code _schedule.py} is the same.
+ * This object's monitor guards the state and its entries. No thread holds it during a request or a write.
+ */
+final class EffectSchedule {
+    /** As the end of a DECLINING entry: no time makes the decline obsolete. */
+    static final long NO_END_MILLIS = Long.MAX_VALUE;
+
+    static final String CONDITION_LOST_REASON = "the pledge's condition no longer holds";
+
+    private static final System.Logger LOGGER = System.getLogger(EffectRunner.class.getName());
+    /** The wall clock can step, so the timers are checked at least this often. */
+    private static final long TIMER_INTERVAL_MILLIS = 1_000;
+    /** A stored effect may have been cancelled, so after a restart its start waits this long for the organization. */
+    private static final long VERIFICATION_TIMEOUT_MILLIS = 5_000;
+    /** Exceeds the wait of a long poll by the time of a failover. */
+    private static final long FEED_TIMEOUT_MILLIS = 15_000;
+
+    private static final int MAX_START_ATTEMPTS = 3;
+    /** The server's limit, in UTF-16 code units. */
+    private static final int MAX_REASON_LENGTH = 1_024;
+
+    /** Unwinds the reader after {@link EffectRunner#run} has ended. */
+    static final class RunEnded extends Error {
+        private static final long serialVersionUID = 1L;
+    }
+
+    private final RunnerHost host;
+    private final EffectRunner.Device device;
+    private final ScheduleState state;
+    private final long createdMillis;
+    /** Guards {@link #storedText}, and is acquired before this object's monitor. */
+    private final Object fileLock = new Object();
+
+    private String storedText = "";
+    private long lastPageMillis;
+    private boolean isResumed;
+    private volatile boolean isClosed;
+    private @Nullable RuntimeException readerFailure;
+    private @Nullable RuntimeException callbackFailure;
+
+    EffectSchedule(RunnerHost host, String resourceId, String instance, EffectRunner.Device device) {
+        this.host = host;
+        this.device = device;
+        state = new ScheduleState(instance);
+        try {
+            storedText = host.readFile();
+        } catch (IOException e) {
+            LOGGER.log(ERROR, "reading the feed from its start: cannot read cursorFile: " + e);
+        }
+        state.parseText(storedText, resourceId);
+        createdMillis = host.getMonotonicMillis();
+        lastPageMillis = createdMillis;
+    }
+
+    /** Returns the milliseconds until the next call is due. Stops precede starts. */
+    synchronized long runTimers() {
+        runStops();
+        long monotonicMillis = host.getMonotonicMillis();
+        boolean isUnreachable = readerFailure != null || monotonicMillis - lastPageMillis >= FEED_TIMEOUT_MILLIS;
+        // Nothing else stops an effect whose entry is lost. In a pair, the partner may be delivering it.
+        if (isUnreachable && !isResumed && state.instance.isEmpty()) {
+            isResumed = invokeCallback(
+                    device::onResume,
+                    listLiveEntries().stream().map(Entry::getId).collect(Collectors.toSet()));
+        }
+        for (Entry entry : listLiveEntries()) {
+            if (isUnreachable && !entry.isWarned) {
+                entry.isWarned = true;
+                invokeCallback(device::onWarning, createWarning(entry, /* isUnreachable= */ true));
+            }
+            if (isStartDue(entry, monotonicMillis)) {
+                startEffect(entry, monotonicMillis);
+            }
+        }
+        long nowMillis = host.getWallMillis();
+        long delayMillis = TIMER_INTERVAL_MILLIS;
+        for (Entry entry : listLiveEntries()) {
+            long dueMillis = entry.getStartMillis() > nowMillis ? entry.getStartMillis() : entry.endMillis;
+            delayMillis = Math.min(delayMillis, isStartDue(entry, monotonicMillis) ? 0 : dueMillis - nowMillis);
+        }
+        return Math.max(1, delayMillis);
+    }
+
+    /** Returns the failure that ends the run, once no timer remains, and no decline that can be sent. */
+    synchronized @Nullable RuntimeException findFinalFailure() {
+        if (!listLiveEntries().isEmpty() || !state.stopIds.isEmpty()) {
+            return null;
+        }
+        if (readerFailure != null) {
+            return readerFailure;
+        }
+        boolean isDeclining = state.entries.values().stream().anyMatch(entry -> entry.phase == Phase.DECLINING);
+        return isDeclining ? null : callbackFailure;
+    }
+
+    private boolean isStartDue(Entry entry, long monotonicMillis) {
+        long nowMillis = host.getWallMillis();
+        return entry.phase == Phase.SCHEDULED
+                && !entry.isStarted
+                && entry.getStartMillis() <= nowMillis
+                && nowMillis < entry.endMillis
+                && monotonicMillis >= entry.nextStartMillis
+                && (entry.isVerified || monotonicMillis - createdMillis >= VERIFICATION_TIMEOUT_MILLIS);
+    }
+
+    private void startEffect(Entry entry, long monotonicMillis) {
+        announceEffect(entry);
+        state.stopIds.remove(entry.getId());
+        entry.startAttemptCount++;
+        entry.nextStartMillis = monotonicMillis + TIMER_INTERVAL_MILLIS;
+        entry.isStarted = invokeCallback(device::onStart, entry.effect);
+        if (!entry.isStarted && entry.startAttemptCount >= MAX_START_ATTEMPTS) {
+            rejectEffect(entry.effect, "the device did not start", NO_END_MILLIS);
+        }
+    }
+
+    private void announceEffect(Entry entry) {
+        if (!entry.isAnnounced) {
+            entry.isAnnounced = true;
+            invokeCallback(device::onScheduled, entry.effect);
+        }
+    }
+
+    private void runStops() {
+        long nowMillis = host.getWallMillis();
+        for (Entry entry : listLiveEntries()) {
+            if (entry.endMillis <= nowMillis) {
+                Phase phase = entry.phase == Phase.UNCLAIMED ? Phase.MISSED : Phase.ENDED;
+                stopAndReplace(new Entry(entry.effect, phase, entry.endMillis, ""));
+            }
+        }
+        state.stopIds.removeIf(effectId -> invokeCallback(device::onStop, effectId));
+    }
+
+    private void stopAndReplace(Entry entry) {
+        state.entries.put(entry.getId(), entry);
+        state.stopIds.add(entry.getId());
+    }
+
+    /** Returns the runner's own warning, or the one that replaces it. */
+    private EffectWarning createWarning(Entry entry, boolean isUnreachable) {
+        EffectWarning warning = state.warnings.getOrDefault(
+                entry.getId(),
+                EffectWarning.newBuilder()
+                        .setEffectId(entry.getId())
+                        .setRoundId(entry.effect.getRoundId())
+                        .setResource(entry.effect.getResource())
+                        .setKw(entry.effect.getKw())
+                        .setWindow(entry.effect.getWindow())
+                        .setReason(WarningReason.WARNING_REASON_CLEARED)
+                        .build());
+        return isUnreachable
+                ? warning.toBuilder()
+                        .setReason(WarningReason.WARNING_REASON_HOME_UNREACHABLE)
+                        .clearAssuredKw()
+                        .clearUnconfirmedOrganizations()
+                        .addUnconfirmedOrganizations(Identifiers.getOrganizationId(entry.getId()))
+                        .build()
+                : warning;
+    }
+
+    private List<Entry> listLiveEntries() {
+        return state.entries.values().stream().filter(Entry::isLive).toList();
+    }
+
+    synchronized List<Entry> listEntries() {
+        return List.copyOf(state.entries.values());
+    }
+
+    /** Marks each live entry for verification. Returns whether {@code onResume} has returned. */
+    synchronized boolean resumeEffects(List<Effect> activeEffects) {
+        runStops();
+        Set<String> activeIds = activeEffects.stream().map(Effect::getId).collect(Collectors.toSet());
+        for (Entry entry : listLiveEntries()) {
+            entry.isVerified = false;
+            // One replica's list does not cancel an effect. Its pledge decides whether it starts again.
+            if (!activeIds.contains(entry.getId())) {
+                stopAndReplace(new Entry(entry.effect, Phase.PENDING, entry.endMillis, ""));
+            }
+        }
+        isResumed = invokeCallback(device::onResume, activeIds);
+        activeEffects.forEach(effect -> addEffect(effect, Phase.PENDING));
+        applyEdits();
+        return isResumed;
+    }
+
+    /** Applies all of a page before any timer runs. Returns the warnings that replace the runner's own. */
+    synchronized List<EffectWarning> applyPage(ListEffectsResponse page) {
+        long nowMillis = host.getWallMillis();
+        for (Effect effect : page.getEffectsList()) {
+            // onResume has covered an ended effect, and a replay of the history must not reach the device.
+            addEffect(effect, effect.getWindow().getEndMillis() <= nowMillis ? Phase.ENDED : Phase.PENDING);
+        }
+        page.getNoticesList().forEach(this::applyNotice);
+        for (EffectWarning warning : page.getWarningsList()) {
+            state.warnings.put(warning.getEffectId(), warning);
+            Entry entry = state.entries.get(warning.getEffectId());
+            if (entry != null) {
+                entry.isWarned = false;
+            }
+        }
+        for (Entry entry : listLiveEntries()) {
+            EffectWarning warning = state.warnings.get(entry.getId());
+            if (warning != null && warning.getStandDownAtMillis() > 0) {
+                entry.endMillis = Math.min(entry.endMillis, warning.getStandDownAtMillis());
+            }
+        }
+        state.warnings
+                .values()
+                .removeIf(warning -> !state.entries.containsKey(warning.getEffectId())
+                        && warning.getWindow().getEndMillis() <= nowMillis);
+        lastPageMillis = host.getMonotonicMillis();
+        readerFailure = null;
+        applyEdits();
+        List<EffectWarning> restoredWarnings = new ArrayList<>();
+        for (Entry entry : listLiveEntries()) {
+            if (entry.isWarned) {
+                entry.isWarned = false;
+                restoredWarnings.add(createWarning(entry, /* isUnreachable= */ false));
+            }
+        }
+        return restoredWarnings;
+    }
+
+    private void applyNotice(EffectNotice notice) {
+        if (notice.getReason() == NoticeReason.NOTICE_REASON_TARGET_LOST) {
+            return;
+        }
+        state.entries.remove(notice.getEffectId());
+        state.stopIds.add(notice.getEffectId());
+        if (notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST && notice.getIssued()) {
+            Effect effect = Effect.newBuilder()
+                    .setId(notice.getEffectId())
+                    .setResource(notice.getResource())
+                    .setWindow(notice.getWindow())
+                    .build();
+            stopAndReplace(
+                    new Entry(effect, Phase.DECLINING, notice.getWindow().getEndMillis(), CONDITION_LOST_REASON));
+        }
+    }
+
+    private void addEffect(Effect effect, Phase phase) {
+        state.entries.putIfAbsent(
+                effect.getId(), new Entry(effect, phase, effect.getWindow().getEndMillis(), ""));
+    }
+
+    /** Returns whether the entry is still in the schedule. */
+    synchronized boolean limitEnd(Entry entry, long endMillis) {
+        entry.endMillis = Math.min(entry.endMillis, endMillis);
+        applyEdits();
+        return entry.equals(state.entries.get(entry.getId()));
+    }
+
+    /** Has no effect if a timer has replaced the entry during the request. */
+    synchronized void setPhase(Entry entry, Phase phase) {
+        if (entry.equals(state.entries.get(entry.getId()))) {
+            entry.phase = phase;
+            entry.isVerified = phase != Phase.PENDING;
+            entry.nextRequestMillis = 0;
+            if (phase == Phase.UNCLAIMED || phase == Phase.SCHEDULED) {
+                announceEffect(entry);
+            }
+            applyEdits();
+        }
+    }
+
+    synchronized void removeEntry(Entry entry) {
+        if (state.entries.remove(entry.getId(), entry)) {
+            if (entry.isLive()) {
+                state.stopIds.add(entry.getId());
+            }
+            applyEdits();
+        }
+    }
+
+    /** Stops the effect, and queues its decline. */
+    synchronized void rejectEffect(Effect effect, String reason, long endMillis) {
+        int length = Math.min(reason.length(), MAX_REASON_LENGTH);
+        if (length > 0 && Character.isHighSurrogate(reason.charAt(length - 1))) {
+            length--;
+        }
+        stopAndReplace(new Entry(effect, Phase.DECLINING, endMillis, reason.substring(0, length)));
+        applyEdits();
+    }
+
+    private void applyEdits() {
+        runStops();
+        notifyAll();
+    }
+
+    synchronized void recordReaderFailure(RuntimeException failure) {
+        readerFailure = failure;
+        notifyAll();
+    }
+
+    /** Returns whether the callback has returned. */
+    <T> boolean invokeCallback(Consumer<T> callback, T argument) {
+        requireOpen();
+        try {
+            callback.accept(argument);
+            return true;
+        } catch (RuntimeException e) {
+            LOGGER.log(ERROR, "a callback of the device failed for " + argument, e);
+            synchronized (this) {
+                callbackFailure = callbackFailure == null ? e : callbackFailure;
+            }
+            return false;
+        }
+    }
+
+    void requireOpen() {
+        if (isClosed) {
+            throw new RunEnded();
+        }
+    }
+
+    synchronized String getCursor() {
+        return state.cursor;
+    }
+
+    synchronized void setCursor(String cursor) {
+        state.cursor = cursor;
+    }
+
+    void saveState() {
+        synchronized (fileLock) {
+            requireOpen();
+            writeState();
+        }
+    }
+
+    /** No callback, request or write begins after this returns. */
+    void close() {
+        synchronized (fileLock) {
+            isClosed = true;
+            // An interrupt would fail the sync.
+            boolean isInterrupted = Thread.interrupted();
+            writeState();
+            if (isInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void writeState() {
+        String text;
+        synchronized (this) {
+            text = state.formatText();
+        }
+        if (text.equals(storedText)) {
+            return;
+        }
+        try {
+            host.writeFile(text);
+            storedText = text;
+        } catch (IOException e) {
+            LOGGER.log(ERROR, "cannot write cursorFile, so a restart needs the organization: " + e);
+            try {
+                // An outdated schedule could start a cancelled effect.
+                host.deleteFile();
+                storedText = "";
+            } catch (IOException ignored) {
+                // The next write tries again.
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package dev.troth.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectWarning;
+import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.Json;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What an {@link EffectRunner} stores, and its format, which the Python runner shares. The first line is the cursor, which
+ * is all that release 0.4.0 wrote. The collections are keyed by the effect's id.
+ */
+final class ScheduleState {
+    private static final System.Logger LOGGER = System.getLogger(EffectRunner.class.getName());
+    private static final Pattern ENTRY_LINE =
+            Pattern.compile("effect (\\w+) (\\d+) instance=(\\S*) reason=(\\S*) (.+)");
+
+    enum Phase {
+        /** Not known to be acknowledged, so it never starts. */
+        PENDING,
+        /** Acknowledged, and awaits this instance's claim. */
+        UNCLAIMED,
+        /** Runs in its window. */
+        SCHEDULED,
+        /** Only stopped at its end, in case the claimant has failed. */
+        CLAIMED_ELSEWHERE,
+        /** Ended by the local clock. The organization's clock has yet to confirm that. */
+        ENDED,
+        /** As {@link #ENDED}, after {@link #UNCLAIMED}. */
+        MISSED,
+        /** To be declined, unless the organization's clock has reached {@link Entry#endMillis}. */
+        DECLINING
+    }
+
+    static final class Entry {
+        final Effect effect;
+        final String reason;
+        Phase phase;
+        long endMillis;
+
+        // The remaining fields are not stored. Their times are monotonic.
+        boolean isVerified;
+        boolean isAnnounced;
+        boolean isStarted;
+        boolean isWarned;
+        int startAttemptCount;
+        long nextStartMillis;
+        long nextRequestMillis;
+
+        Entry(Effect effect, Phase phase, long endMillis, String reason) {
+            this.effect = effect;
+            this.phase = phase;
+            this.endMillis = endMillis;
+            this.reason = reason;
+        }
+
+        String getId() {
+            return effect.getId();
+        }
+
+        long getStartMillis() {
+            return effect.getWindow().getStartMillis();
+        }
+
+        boolean hasEnded() {
+            return phase == Phase.ENDED || phase == Phase.MISSED;
+        }
+
+        /** Returns whether the entry has a timer. */
+        boolean isLive() {
+            return !hasEnded() && phase != Phase.DECLINING;
+        }
+    }
+
+    final String instance;
+    final Map<String, Entry> entries = new LinkedHashMap<>();
+    /** The effects for which {@code onStop} has yet to return. */
+    final Set<String> stopIds = new TreeSet<>();
+    /** The feed's last warning of each effect. */
+    final Map<String, EffectWarning> warnings = new LinkedHashMap<>();
+
+    String cursor = "";
+
+    ScheduleState(String instance) {
+        this.instance = instance;
+    }
+
+    String formatText() {
+        StringJoiner lines = new StringJoiner("\n").add(cursor);
+        for (Entry entry : entries.values()) {
+            lines.add("effect " + entry.phase + " " + entry.endMillis + " instance=" + instance + " reason="
+                    + URLEncoder.encode(entry.reason, UTF_8) + " " + Json.print(entry.effect));
+        }
+        stopIds.forEach(effectId -> lines.add("stop " + effectId));
+        warnings.values().forEach(warning -> lines.add("warning " + Json.print(warning)));
+        return lines.toString();
+    }
+
+    /** Keeps the valid lines of a corrupt text, but not its cursor. */
+    void parseText(String text, String resourceId) {
+        List<String> lines = text.stripTrailing().lines().map(String::strip).toList();
+        if (lines.isEmpty()) {
+            return;
+        }
+        boolean isValid = lines.getFirst().matches("[!-~]{0,256}");
+        for (String line : lines.subList(1, lines.size())) {
+            try {
+                parseLine(line, resourceId);
+            } catch (ApiException | IllegalArgumentException e) {
+                isValid = false;
+            }
+        }
+        if (isValid) {
+            cursor = lines.getFirst();
+        } else {
+            LOGGER.log(
+                    System.Logger.Level.WARNING,
+                    "reading the feed from its start: cursorFile is corrupt, or is that of another resource");
+        }
+    }
+
+    private void parseLine(String line, String resourceId) {
+        Matcher match = ENTRY_LINE.matcher(line);
+        if (match.matches()) {
+            var entry = new Entry(
+                    Json.parse(match.group(5).getBytes(UTF_8), Effect.newBuilder())
+                            .build(),
+                    Phase.valueOf(match.group(1)),
+                    Long.parseLong(match.group(2)),
+                    URLDecoder.decode(match.group(4), UTF_8));
+            if (!resourceId.isEmpty() && !resourceId.equals(entry.effect.getResource())) {
+                throw new IllegalArgumentException(line);
+            }
+            // A claim is valid only under its name.
+            if (entry.isLive() && !match.group(3).equals(instance)) {
+                entry.phase = Phase.PENDING;
+            }
+            entries.put(entry.getId(), entry);
+        } else if (line.startsWith("stop ")) {
+            stopIds.add(line.substring("stop ".length()));
+        } else {
+            byte[] json = line.replaceFirst("^warning ", "").getBytes(UTF_8);
+            EffectWarning warning = Json.parse(json, EffectWarning.newBuilder()).build();
+            warnings.put(warning.getEffectId(), warning);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.troth.client;
+
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.WarningReason;
+import dev.troth.proto.Window;
+import dev.troth.protocol.ApiErrors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** An organization's effects, pledges and feed, for one resource. A cursor is a position in the feed. */
+final class SimulatedEffectLog {
+    static final String RESOURCE_ID = "own:battery";
+
+    final List<Effect> effects = new ArrayList<>();
+    /** Each element has one entry. */
+    final List<ListEffectsResponse> feed = new ArrayList<>();
+
+    private final Map<String, Pledge.Builder> pledges = new LinkedHashMap<>();
+
+    void issueEffect(String effectId, long startMillis, long endMillis) {
+        Effect effect = Effect.newBuilder()
+                .setId(effectId)
+                .setRoundId("home:round")
+                .setResource(RESOURCE_ID)
+                .setWindow(Window.newBuilder().setStartMillis(startMillis).setEndMillis(endMillis))
+                .build();
+        effects.add(effect);
+        pledges.put(effectId, Pledge.newBuilder());
+        feed.add(ListEffectsResponse.newBuilder().addEffects(effect).build());
+    }
+
+    Pledge.Builder getPledge(String effectId) {
+        return Objects.requireNonNull(pledges.get(effectId));
+    }
+
+    void declineEffect(String effectId) {
+        if (getPledge(effectId).getEffectResponse() != EFFECT_RESPONSE_DECLINED) {
+            getPledge(effectId).setEffectResponse(EFFECT_RESPONSE_DECLINED);
+            addNotice(effectId, NoticeReason.NOTICE_REASON_DECLINED);
+        }
+    }
+
+    void loseCondition(String effectId) {
+        getPledge(effectId).setConditionLost(true);
+        addNotice(effectId, NoticeReason.NOTICE_REASON_CONDITION_LOST);
+    }
+
+    void addWarning(String effectId, WarningReason reason, long standDownMillis) {
+        getPledge(effectId).setStandDownAtMillis(standDownMillis);
+        feed.add(ListEffectsResponse.newBuilder()
+                .addWarnings(EffectWarning.newBuilder()
+                        .setEffectId(effectId)
+                        .setWindow(getWindow(effectId))
+                        .setReason(reason)
+                        .setStandDownAtMillis(standDownMillis))
+                .build());
+    }
+
+    private void addNotice(String effectId, NoticeReason reason) {
+        feed.add(ListEffectsResponse.newBuilder()
+                .addNotices(EffectNotice.newBuilder()
+                        .setEffectId(effectId)
+                        .setResource(RESOURCE_ID)
+                        .setWindow(getWindow(effectId))
+                        .setReason(reason)
+                        .setIssued(true))
+                .build());
+    }
+
+    private Window getWindow(String effectId) {
+        return effects.stream()
+                .filter(effect -> effect.getId().equals(effectId))
+                .findFirst()
+                .orElseThrow()
+                .getWindow();
+    }
+
+    boolean isActive(Effect effect, long nowMillis) {
+        Pledge.Builder pledge = getPledge(effect.getId());
+        return nowMillis < effect.getWindow().getEndMillis()
+                && (pledge.getStandDownAtMillis() == 0 || nowMillis < pledge.getStandDownAtMillis())
+                && pledge.getEffectResponse() != EFFECT_RESPONSE_DECLINED
+                && !pledge.getConditionLost();
+    }
+
+    ListEffectsResponse listActiveEffects(long nowMillis) {
+        return ListEffectsResponse.newBuilder()
+                .addAllEffects(effects.stream()
+                        .filter(effect -> isActive(effect, nowMillis))
+                        .toList())
+                .build();
+    }
+
+    ListEffectsResponse readFeed(int startPosition, int endPosition) {
+        var page = ListEffectsResponse.newBuilder();
+        feed.subList(startPosition, endPosition).forEach(page::mergeFrom);
+        return page.setNextCursor(Integer.toString(endPosition)).build();
+    }
+
+    Pledge applyResponse(RespondToEffectRequest request) {
+        Pledge.Builder pledge = getPledge(request.getEffectId());
+        if (request.getReason().length() > 1_024) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_TOO_LARGE, "reason");
+        }
+        boolean isClaim = !request.getInstance().isEmpty();
+        if (request.getResponse() == EFFECT_RESPONSE_DECLINED) {
+            declineEffect(request.getEffectId());
+        } else if (pledge.getEffectResponse() == EFFECT_RESPONSE_DECLINED
+                || (isClaim && !List.of("", request.getInstance()).contains(pledge.getInstance()))) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, "declined or claimed");
+        } else {
+            pledge.setEffectResponse(EFFECT_RESPONSE_ACKNOWLEDGED)
+                    .setInstance(isClaim ? request.getInstance() : pledge.getInstance());
+        }
+        return pledge.build();
+    }
+}

@@ -1,0 +1,104 @@
+"""What an `EffectRunner` stores, and its format. Java's `ScheduleState` reads and writes the same text."""
+
+import json
+import logging
+import re
+from dataclasses import dataclass, field
+from datetime import datetime
+from enum import Enum, auto
+from urllib.parse import quote_plus, unquote_plus
+
+from .models import Effect, EffectWarning
+
+logger = logging.getLogger(__name__)
+
+
+class Phase(Enum):
+    PENDING = auto()  # Not known to be acknowledged, so it never starts.
+    UNCLAIMED = auto()  # Acknowledged, and awaits this instance's claim.
+    SCHEDULED = auto()  # Runs in its window.
+    CLAIMED_ELSEWHERE = auto()  # Only stopped at its end, in case the claimant has failed.
+    ENDED = auto()  # Ended by the local clock. The organization's clock has yet to confirm that.
+    MISSED = auto()  # As ENDED, after UNCLAIMED.
+    DECLINING = auto()  # To be declined, unless the organization's clock has reached `end_millis`.
+
+
+@dataclass
+class Entry:
+    effect: Effect
+    phase: Phase
+    end_millis: int
+    reason: str = ""
+    # The remaining fields are not stored. Their times are monotonic.
+    is_verified: bool = False
+    is_announced: bool = False
+    is_started: bool = False
+    is_warned: bool = False
+    start_attempt_count: int = 0
+    next_start_millis: int = 0
+    next_request_millis: int = 0
+
+    def __post_init__(self) -> None:
+        self.id = self.effect["id"]
+        self.start_millis = parse_millis(self.effect["window"]["start"])
+
+    @property
+    def is_live(self) -> bool:
+        """Whether the entry has a timer."""
+        return self.phase not in (Phase.ENDED, Phase.MISSED, Phase.DECLINING)
+
+
+@dataclass
+class ScheduleState:
+    """The first line is the cursor, which is all that release 0.4.0 wrote. The collections are keyed by effect id."""
+
+    instance: str
+    cursor: str = ""
+    entries: dict[str, Entry] = field(default_factory=dict)
+    # The effects for which `on_stop` has yet to return.
+    stop_ids: set[str] = field(default_factory=set)
+    # The feed's last warning of each effect.
+    warnings: dict[str, EffectWarning] = field(default_factory=dict)
+
+    def format_text(self) -> str:
+        lines = [self.cursor]
+        for entry in self.entries.values():
+            fields = f"{entry.phase.name} {entry.end_millis} instance={self.instance} reason={quote_plus(entry.reason)}"
+            lines.append(f"effect {fields} {json.dumps(entry.effect)}")
+        lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]
+        lines += [f"warning {json.dumps(warning)}" for warning in self.warnings.values()]
+        return "\n".join(lines)
+
+    def parse_text(self, text: str, resource_id: str) -> None:
+        """Keeps the valid lines of a corrupt text, but not its cursor."""
+        cursor, *lines = [line.strip() for line in text.rstrip().split("\n")]
+        is_valid = re.fullmatch("[!-~]{0,256}", cursor) is not None
+        for line in lines:
+            try:
+                self._parse_line(line, resource_id)
+            except (KeyError, TypeError, ValueError):
+                is_valid = False
+        if is_valid:
+            self.cursor = cursor
+        else:
+            logger.warning("reading the feed from its start: cursor_file is corrupt, or is that of another resource")
+
+    def _parse_line(self, line: str, resource_id: str) -> None:
+        if match := re.fullmatch(r"effect (\w+) (\d+) instance=(\S*) reason=(\S*) (.+)", line):
+            entry = Entry(json.loads(match[5]), Phase[match[1]], int(match[2]), unquote_plus(match[4]))
+            if resource_id not in ("", entry.effect["resource"]):
+                raise ValueError(line)
+            # A claim is valid only under its name.
+            if entry.is_live and match[3] != self.instance:
+                entry.phase = Phase.PENDING
+            self.entries[entry.id] = entry
+        elif line.startswith("stop "):
+            self.stop_ids.add(line.removeprefix("stop "))
+        else:
+            warning = json.loads(line.removeprefix("warning "))
+            parse_millis(warning["window"]["end"])
+            self.warnings[warning["effect_id"]] = warning
+
+
+def parse_millis(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
