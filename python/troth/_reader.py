@@ -27,7 +27,13 @@ logger = logging.getLogger(__name__)
 
 class EffectReader:
     def __init__(
-        self, client: Client, host: RunnerHost, schedule: EffectSchedule, resource_id: str, instance: str, device: Device
+        self,
+        client: Client,
+        host: RunnerHost,
+        schedule: EffectSchedule,
+        resource_id: str,
+        instance: str,
+        device: Device,
     ) -> None:
         self._client = client
         self._host = host

@@ -28,7 +28,7 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
-class RunEnded(BaseException):  # noqa: N818
+class RunEnded(BaseException):
     """Unwinds the reader after `EffectRunner.run` has ended."""
 
 
