@@ -2,7 +2,7 @@
 
 Every agent had to rewrite the same handling of the feed, and the examples forgot their schedule at a restart, because the cursor had passed it. Two processes of one agent both acted.
 
-**The server lists what is active.** A schedule file beside the cursor would be a second state to keep consistent, and a replacement machine would lack it. The list filters the feed, with no new index, so it
+**The server lists what is active** (the runner now also [stores its schedule](runner-stored-schedule.md)). A schedule file beside the cursor would be a second state to keep consistent, and a replacement machine would lack it. The list filters the feed, with no new index, so it
 costs the closing path nothing. Its price is a scan of the resource's history at each restart.
 
 **A claim is made just before the start.** The first design claimed with the acknowledgement. A process that died in the hours before the window would then have blocked its partner, which is the case
