@@ -52,7 +52,12 @@ public final class EffectsCommand extends ClientCommand {
     @Option(names = "--active", description = "Only the effects that are still to be delivered.")
     boolean active;
 
-    @Option(names = "--include-warnings", description = "With --json, also print warnings. Text always has them.")
+    @Option(
+            names = "--include-warnings",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Print warnings too, which is the default.")
     boolean includeWarnings;
 
     @Override
@@ -72,7 +77,7 @@ public final class EffectsCommand extends ClientCommand {
         var request = ListEffectsRequest.newBuilder()
                 .setResource(resource == null ? "" : resolveId(resource))
                 .setActive(active)
-                .setIncludeWarnings(includeWarnings || !(json || active))
+                .setIncludeWarnings(includeWarnings && !active)
                 .setWaitMillis(follow ? FOLLOW_WAIT.toMillis() : 0);
         String nextCursor = cursor;
         do {

@@ -81,7 +81,9 @@ class RulesVersion2ClientTest {
                 .containsSubsequence(
                         "delivers 300 MW", "NOTICE about " + line, "condition no longer holds", "declined");
         assertThat(commands.succeed("effects --json --resource " + plant)).contains("\"remaining_kw\":0,");
-        assertThat(commands.succeed("effects --json --resource " + line).lines().skip(1))
+        assertThat(commands.succeed("effects --json --no-include-warnings --resource " + line)
+                        .lines()
+                        .skip(1))
                 .hasSize(2)
                 .allMatch(entry -> entry.startsWith("{\"notice\":{"));
     }

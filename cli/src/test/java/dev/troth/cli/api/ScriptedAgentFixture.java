@@ -4,9 +4,11 @@ import dev.troth.ledger.key.MembershipChallenge;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.MembershipGrpc;
 import dev.troth.proto.MembershipProof;
 import dev.troth.proto.ProveMembershipRequest;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.TrothGrpc;
 import io.grpc.Server;
 import io.grpc.netty.GrpcSslContexts;
@@ -59,6 +61,16 @@ abstract class ScriptedAgentFixture extends TrothGrpc.TrothImplBase {
         ConfigFiles.writePublic(federationFile, federation);
         agent = ExampleAgentTest.startAgent(
                 federationFile, "java", "own:battery", "secret", directory.resolve("cursor"));
+    }
+
+    @Override
+    public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
+        response.onNext(ReplicaStatus.newBuilder()
+                .setReady(true)
+                .setRulesVersion(4)
+                .setClockTimeMillis(1)
+                .build());
+        response.onCompleted();
     }
 
     @AfterEach

@@ -42,14 +42,17 @@ class WarningProcessTest {
 
             assertThat(waitForWarning(owner, "CONDITION_AT_RISK").toString())
                     .contains("\"assured_kw\":0", "\"unconfirmed_organizations\":[\"org-01\"]");
-            assertThat(owner.get("/v1/effects").json().toString())
+            assertThat(owner.get("/v1/effects").json().get("warnings")).isNotEmpty();
+            assertThat(owner.get("/v1/effects?include_warnings=false").json().toString())
                     .contains("\"notices\":[]")
                     .doesNotContain("warnings");
             assertThat(commands.succeed("show org-01:r --organization org-02"))
                     .contains("WARNING: 0 MW assured, no acknowledgement from org-01");
             assertThat(commands.succeed("effects --organization org-02"))
                     .contains("WARNING about org-02:p on org-02:plant: its condition needs");
-            assertThat(commands.succeed("effects --organization org-02 --json")).hasLineCount(1);
+            assertThat(commands.succeed("effects --organization org-02 --json --no-include-warnings"))
+                    .hasLineCount(1);
+            assertThat(commands.succeed("effects --organization org-02 --json")).contains("{\"warning\":{");
             assertThat(commands.succeed("effects --organization org-02 --json --include-warnings"))
                     .contains("{\"warning\":{");
             assertThat(new String(owner.get("/metrics").raw().body(), UTF_8))
@@ -74,8 +77,7 @@ class WarningProcessTest {
     /** Follows the feed until its last warning has {@code reason}. */
     private JsonNode waitForWarning(HttpTestClient client, String reason) {
         while (true) {
-            JsonNode page = client.get("/v1/effects?include_warnings=true&wait=PT10S&after=" + cursor)
-                    .assertOk();
+            JsonNode page = client.get("/v1/effects?wait=PT10S&after=" + cursor).assertOk();
             cursor = page.get("next_cursor").asText();
             JsonNode last = page.path("warnings").path(page.path("warnings").size() - 1);
             if (last.path("reason").asText().equals(reason)) {

@@ -134,7 +134,7 @@ final class EffectReads {
                 caller,
                 request.getResource(),
                 limit,
-                request.getIncludeWarnings(),
+                request.hasIncludeWarnings() ? request.getIncludeWarnings() : !request.getActive(),
                 environment.getMonotonicNanos() + waitNanos,
                 callEnded);
         return readView(poll, request.getStale()).thenCompose(view -> {

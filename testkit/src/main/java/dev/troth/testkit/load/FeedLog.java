@@ -70,6 +70,7 @@ final class FeedLog implements AutoCloseable {
         ListEffectsRequest request = ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
                 .setStale(stale)
+                .setIncludeWarnings(false)
                 .setLimit(PAGE_SIZE)
                 .setWaitMillis(POLL_WAIT.toMillis())
                 .build();

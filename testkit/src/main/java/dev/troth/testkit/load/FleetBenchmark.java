@@ -271,6 +271,7 @@ public final class FleetBenchmark implements AutoCloseable {
         return ListEffectsRequest.newBuilder()
                 .setAfter(
                         await(clients.getClient(OWNER, 0).listEffects(request)).getNextCursor())
+                .setIncludeWarnings(false)
                 .setWaitMillis(POLL_MILLIS);
     }
 

@@ -71,6 +71,7 @@ final class ReadPaths {
         var poll = ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
                 .setResource(resourceId)
+                .setIncludeWarnings(false)
                 .setLimit(1);
         await(participant.listEffects(poll.setWaitMillis(POLL_WAIT_MILLIS).build()));
         return new JsonObject()
@@ -79,7 +80,9 @@ final class ReadPaths {
                 .put("effects_of_resource_ms", timeRead(pledgeCount, () -> countEffects(cursor, resourceId)))
                 .put(
                         "effects_first_page_http_ms",
-                        timeFetch(PARTICIPANT, "/v1/effects?limit=" + MAX_PAGE_SIZE + "&after=" + cursor))
+                        timeFetch(
+                                PARTICIPANT,
+                                "/v1/effects?include_warnings=false&limit=" + MAX_PAGE_SIZE + "&after=" + cursor))
                 .put("round_ms", timeRead(pledgeCount, () -> countPledges(roundId, false)))
                 .put("pledge_ms", timeRead(1, () -> countReceipts(roundId, pledgeCount / 2, false)))
                 .put("bundle_http_ms", timeFetch(HOME, "/v1/rounds/" + roundId + "/bundle"));
@@ -130,6 +133,7 @@ final class ReadPaths {
         var request = ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
                 .setResource(resourceId)
+                .setIncludeWarnings(false)
                 .setLimit(MAX_PAGE_SIZE);
         for (int count = 0; ; ) {
             ListEffectsResponse page = await(participant.listEffects(request.build()));

@@ -169,6 +169,7 @@ final class RunVerifier {
             ListEffectsResponse page = TrothClient.await(clients.getClient(organizationIndex, pageIndex)
                     .listEffects(ListEffectsRequest.newBuilder()
                             .setAfter(cursor)
+                            .setIncludeWarnings(false)
                             .setLimit(1_000)
                             .build()));
             pages.add(page);
