@@ -31,9 +31,10 @@ cancellation that needs an answer makes it `DECLINING`. The reader takes due ent
 
 ## Tests
 
-17 files in `client/src/test/resources/runner-scenarios` run in `RunnerScenarioTest` and `test_runner_scenarios.py`. Both must give the same callbacks at the same seconds. Each file is repeated with each of 12 faults at each request,
+18 files in `client/src/test/resources/runner-scenarios` run in `RunnerScenarioTest` and `test_runner_scenarios.py`. Both must give the same callbacks at the same seconds. Each file is repeated with each of 12 faults at each request,
 under the invariants in that directory's README. The expected events were recorded from the Python runner and reviewed by a model; the Java runner matched them at its first run.
 The sweep's one failure was a fault of a scenario, whose failing starts hit another effect after a restart.
+Of five bugs planted in Python, the sweep found two and the expected events two. The fifth, an entry that outlives its decline, led to the scenario `declines`, in which the sweep finds it.
 
 ## Cost
 
