@@ -1,15 +1,20 @@
 """Recomputes each `remaining_kw` and `assured_kw` of rules version 4, so that none overstates."""
 
+import bisect
 from collections.abc import Iterator
 
 import bundles
 from clearing_checks import get_called_members
 from client import UNKNOWN_RESULT_STATUSES
+from dispatch_history import FAULT_RECOVERY_SECONDS
 from history import ROUND_OPERATIONS, History, group_by
 from identifiers import get_organization_id
 from notice_checks import UNDELIVERED_RESPONSES
 from oracle import get_total_kw, solve_conditions
 from views import is_from_version_4, parse_millis
+
+# Between the time of a block and the reads that show it, while no fault is injected.
+MAX_BLOCK_DELAY_SECONDS = 2
 
 
 class RoundFigures:
@@ -24,6 +29,8 @@ class RoundFigures:
         self.loss_kw: dict[str, int] = {}
         # The acknowledgements that reached the home before the window's end, declined later or not.
         self.acknowledged_ids: set[str] = set()
+        # Each set of owners that the home has logged as unreachable, after the time from which it applies.
+        self.unreachable_sets: list[tuple[float, frozenset[str]]] = [(0, frozenset())]
         events, undelivered_ids = history.valid_bundles[outcome["id"]], set()
         pledge_ids = bundles.get_pledge_ids(events)
         for event in events:
@@ -36,8 +43,26 @@ class RoundFigures:
                 remaining_kw = self.solve_kw(self.called.keys() - undelivered_ids)
                 self.notices.append((event["notice_sent"], remaining_kw))
                 self.loss_kw |= {pledge_ids[each]: remaining_kw for each in event["notice_sent"].get("numbers", [])}
+            if "owner_reachability_changed" in event:
+                owner_ids = bundles.get_unreachable_owners(event, frozenset())
+                self.unreachable_sets.append((event["time_millis"] / 1000, owner_ids))
             if "warning_sent" in event:
-                self.warnings.append((event["warning_sent"], self.solve_kw(self.acknowledged_ids - undelivered_ids)))
+                _, owner_ids = self.unreachable_sets[-1]
+                assured_kw = self.solve_assured_kw(self.acknowledged_ids - undelivered_ids, owner_ids)
+                self.warnings.append((event["warning_sent"], assured_kw))
+
+    def list_unreachable_sets(self, history: History, entry: dict) -> list[frozenset[str]]:
+        """Returns the sets that the read `entry` can have seen. After a fault, any delay can follow a block's time."""
+        first_time = entry["sent_at"] - MAX_BLOCK_DELAY_SECONDS
+        for fault in reversed(history.get_entries("fault")):
+            if fault["started_at"] < first_time < fault["time"] + FAULT_RECOVERY_SECONDS:
+                first_time = fault["started_at"] - MAX_BLOCK_DELAY_SECONDS
+        first_index = bisect.bisect_right(self.unreachable_sets, first_time, key=lambda each: each[0]) - 1
+        last_time = entry["received_at"] + MAX_BLOCK_DELAY_SECONDS
+        return [owner_ids for time, owner_ids in self.unreachable_sets[first_index:] if time <= last_time]
+
+    def solve_assured_kw(self, acknowledged_ids: set[str], unreachable_ids: frozenset[str]) -> int:
+        return self.solve_kw({each for each in acknowledged_ids if get_organization_id(each) not in unreachable_ids})
 
     def solve_kw(self, pledge_ids: set[str]) -> int:
         return get_total_kw(solve_conditions({key: each for key, each in self.called.items() if key in pledge_ids}))
@@ -127,5 +152,9 @@ def check_assured_kw(history: History) -> Iterator[str]:
             yield f"{description}, expected at most {max_kw}"
         if entry["operation"] == "read_round" and entry["organization"] == get_organization_id(round_id):
             shown_ids = {each["id"] for each in view["pledges"] if each.get("effect_response") == "ACKNOWLEDGED"}
-            if view["assured_kw"] != (expected_kw := figures.solve_kw(shown_ids & figures.acknowledged_ids)):
-                yield f"{description}, expected {expected_kw}"
+            allowed_kw = {
+                figures.solve_assured_kw(shown_ids & figures.acknowledged_ids, each)
+                for each in figures.list_unreachable_sets(history, entry)
+            }
+            if view["assured_kw"] not in allowed_kw:
+                yield f"{description}, expected one of {sorted(allowed_kw)}"

@@ -127,6 +127,7 @@ decode_event = create_decoder(
         64: ("stand_down_confirmed", create_decoder({1: ("at_millis", int)})),
         65: ("acknowledgement_overdue", decode_numbers),
         80: ("participant_retired", create_decoder({2: ("numbers", decode_packed_varints)})),
+        81: ("owner_reachability_changed", create_decoder({1: ("unreachable_organizations", [bytes.decode])})),
     }
 )
 decode_run = create_decoder(
@@ -255,3 +256,9 @@ def select_events_before(events: list[dict], *kinds: str) -> list[dict]:
 
 def list_numbers(events: list[dict], kind: str) -> list[int]:
     return [number for event in events for number in event.get(kind, {}).get("numbers", [])]
+
+
+def get_unreachable_owners(event: dict, previous_ids: frozenset[str]) -> frozenset[str]:
+    """Returns the organizations that the home cannot reach after `event`."""
+    change = event.get("owner_reachability_changed")
+    return previous_ids if change is None else frozenset(change.get("unreachable_organizations", []))

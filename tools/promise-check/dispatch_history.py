@@ -34,6 +34,8 @@ class HomeState:
     cancelled: frozenset[str] = frozenset()
     timed_out: frozenset[str] = frozenset()
     stand_down_at: float = math.inf
+    # Organization ids.
+    unreachable_owners: frozenset[str] = frozenset()
 
     def solve_without(self, omitted_ids: Iterable[str] = ()) -> dict[str, Member]:
         excluded_ids = self.cancelled.union(omitted_ids)
@@ -42,8 +44,11 @@ class HomeState:
     def get_expected_kw(self, omitted_ids: Iterable[str] = ()) -> int:
         return get_total_kw(self.solve_without({*omitted_ids, *self.deferred, *(self.silent - self.acknowledged)}))
 
+    def get_confirmed_ids(self) -> frozenset[str]:
+        return frozenset(each for each in self.acknowledged if get_organization_id(each) not in self.unreachable_owners)
+
     def get_assured_kw(self) -> int:
-        return get_total_kw(self.solve_without(self.members.keys() - self.acknowledged))
+        return get_total_kw(self.solve_without(self.members.keys() - self.get_confirmed_ids()))
 
 
 class RoundLog:
@@ -114,6 +119,7 @@ class RoundLog:
             acknowledged=state.acknowledged | acknowledged_ids,
             cancelled=state.cancelled | cancelled_ids | timed_out_ids,
             timed_out=state.timed_out | timed_out_ids,
+            unreachable_owners=bundles.get_unreachable_owners(event, state.unreachable_owners),
             stand_down_at=event.get("stood_down", {}).get("at_millis", 1000 * state.stand_down_at) / 1000,
         )
 

@@ -11,7 +11,7 @@ from views import is_from_version_4
 
 # The time allowed from an event at a healthy home to a healthy owner's feed.
 DELIVERY_SECONDS = 3
-# The documented time until an owner detects an outage of the home.
+# The time until an owner detects an outage of the home, or the home one of an owner, on a link without delay.
 DETECTION_SECONDS = 12
 # A longer interval between two answers of a feed is an outage of that organization, or of the replica that was asked.
 MAX_PAGE_GAP_SECONDS = 1
@@ -30,16 +30,30 @@ def is_cut_off(faults: list[dict], owner_id: str, home_id: str, time: float) -> 
     )
 
 
-def find_risk(log: RoundLog, pledge_id: str, time: float) -> str | None:
+def list_cut_off_owners(history: DispatchHistory, log: RoundLog, time: float) -> set[str]:
+    """Returns the owners that a home of rules version 5 cannot reach at `time`, by the injected faults alone."""
+    if log.outcome.get("rules_version", 1) < 5:
+        return set()
+    return {
+        owner_id
+        for owner_id in {get_organization_id(each) for each in log.states[-1].members}
+        if is_cut_off(history.list_faults({owner_id, log.home_id}, time, time), owner_id, log.home_id, time)
+    }
+
+
+def find_risk(log: RoundLog, pledge_id: str, time: float, cut_off_ids: set[str]) -> str | None:
     """Returns why the home must warn the pledge's agent at `time`, or notify it."""
     state = log.get_state(time)
     overdue_ids = [
         key
         for key, sent_time in state.sent_times.items()
-        if key not in state.acknowledged and sent_time + log.get_warning_timeout_seconds(sent_time) < time
+        if key not in state.get_confirmed_ids() or get_organization_id(key) in cut_off_ids
+        if sent_time + log.get_warning_timeout_seconds(sent_time) < time
     ]
     holding = state.solve_without(overdue_ids)
     if pledge_id not in holding:
+        if pledge_id in state.acknowledged and get_organization_id(pledge_id) in state.unreachable_owners:
+            return None  # The owner's own probes decide, and may have been answered first.
         return "its own effect"
     return "the target" if get_total_kw(holding) < log.terms["target_kw"] else None
 
@@ -58,7 +72,9 @@ def check_warnings(history: DispatchHistory) -> Iterator[str]:
             for page in history.list_pages(owner_id, agent.effect_time, min(cancelled_time, log.end)):
                 risk = None
                 if not agent.has_risk_warning(page["received_at"]):
-                    risk = find_risk(log, pledge_id, page["sent_at"])
+                    cut_off_ids = list_cut_off_owners(history, log, page["sent_at"] - DETECTION_SECONDS)
+                    cut_off_ids &= list_cut_off_owners(history, log, page["sent_at"])
+                    risk = find_risk(log, pledge_id, page["sent_at"], cut_off_ids)
                     if risk == "the target" and target_lost_time <= page["received_at"]:
                         risk = None
                     if is_cut_off(faults, owner_id, log.home_id, page["sent_at"]):
@@ -79,10 +95,15 @@ def check_warning_causes(history: DispatchHistory) -> Iterator[str]:
         if steps and steps[0][2].time < decided_time + min(1, log.get_warning_timeout_seconds(decided_time)) - 0.002:
             yield f"{log.id} warned at {steps[0][2].time}, before its timeout"
         for event, _, after in steps:
-            live_ids = after.members.keys() - after.cancelled - after.acknowledged
+            live_ids = after.members.keys() - after.cancelled - after.get_confirmed_ids()
             named_ids = set(event["warning_sent"].get("unconfirmed_organizations", []))
             if not named_ids <= {get_organization_id(each) for each in live_ids}:
                 yield f"{log.id} named {sorted(named_ids)} as unconfirmed, but only {sorted(live_ids)} are"
+        for _, before, after in log.list_steps("owner_reachability_changed"):
+            for owner_id in after.unreachable_owners - before.unreachable_owners:
+                has_fault = history.list_faults({owner_id, log.home_id}, after.time - DETECTION_SECONDS, after.time)
+                if not has_fault and history.get_retirement_time(log.home_id, owner_id) > after.time + DELIVERY_SECONDS:
+                    yield f"{log.id} counted {owner_id} as unreachable at {after.time:.3f} without a fault"
         state = log.states[-1]
         is_retired = any(history.get_retirement_time(log.home_id, each) < math.inf for each in log.terms["audience"])
         if state.members.keys() <= state.acknowledged | state.cancelled and not is_retired:

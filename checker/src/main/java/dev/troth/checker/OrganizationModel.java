@@ -44,6 +44,10 @@ final class OrganizationModel {
     final RetirementModel retirements;
     final NavigableSet<Long> blockTimesMillis = new TreeSet<>();
 
+    /** The time of the first block of rules version 5. */
+    long version5Millis = Long.MAX_VALUE;
+
+    private final OwnerReachabilityChecker owners;
     private final Set<String> faultyIds;
     private final Violations violations;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
@@ -59,6 +63,7 @@ final class OrganizationModel {
         this.violations = violations;
         this.retirements = new RetirementModel(id, violations);
         this.home = new HomeModel(id, violations);
+        this.owners = new OwnerReachabilityChecker(home.probes, retirements, violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(id, participations, effects, violations);
     }
@@ -101,6 +106,10 @@ final class OrganizationModel {
             delayedNoticeRounds.removeIf(round -> !round.hasDelayedNotice());
             new GrantMessageChecker(id, context, violations).check(events);
             retirements.endBlock(context);
+        }
+        if (context.getVersion().includesVersion5()) {
+            version5Millis = Math.min(version5Millis, context.getTimeMillis());
+            owners.endBlock(context);
         }
     }
 
@@ -162,7 +171,13 @@ final class OrganizationModel {
         }
         if (round != null) {
             round.blockVersion = block.getVersion();
+            if (event.hasOwnerReachabilityChanged()) {
+                owners.checkChange(round, event.getOwnerReachabilityChanged(), block);
+            }
             round.apply(event, stream.sender(), block.getTimeMillis());
+            if (event.hasDecided() && block.getVersion().includesVersion5()) {
+                owners.addRound(round);
+            }
             changedRounds.add(round);
         } else if (!event.getOfferAnswered().hasRefusal()
                 && !event.getWithdrawAnswered().hasRefusal()) {

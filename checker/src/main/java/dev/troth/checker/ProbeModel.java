@@ -132,6 +132,21 @@ final class ProbeModel {
                         || getEvidence(peerId).getOverdue());
     }
 
+    /** Returns whether the last round trip to {@code peerId} was too long to end a warning. */
+    boolean hasAnsweredLate(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer != null && peer.roundTripMillis > MAX_HOME_TIMEOUT_MILLIS;
+    }
+
+    /** Returns whether a probe has waited for over {@code timeoutMillis}, or none has followed the last for {@code intervalMillis}. */
+    boolean lacksRecentAnswer(String peerId, long intervalMillis, long timeoutMillis) {
+        Peer peer = peers.get(peerId);
+        return peer == null
+                || (peer.unansweredMillis.isEmpty()
+                        ? timeMillis - peer.lastAnswer.getRequestTimeMillis() > intervalMillis
+                        : timeMillis - peer.getWaitStartMillis() > timeoutMillis);
+    }
+
     PeerFreshness getEvidence(String peerId) {
         Peer peer = peers.get(peerId);
         if (peer == null) {

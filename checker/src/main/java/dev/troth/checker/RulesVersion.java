@@ -22,6 +22,7 @@ record RulesVersion(int number) {
                     READINESS_CHANGED,
                     GRANTS_YIELDED,
                     WARNING_SENT,
+                    OWNER_REACHABILITY_CHANGED,
                     STANDBY_CALLED,
                     STANDBY_RELEASED,
                     STOOD_DOWN,
@@ -43,5 +44,9 @@ record RulesVersion(int number) {
 
     boolean includesVersion4() {
         return number >= 4;
+    }
+
+    boolean includesVersion5() {
+        return number >= 5;
     }
 }

@@ -59,6 +59,9 @@ final class WarningModel {
     /** The block time of the last warning. */
     long warningMillis;
 
+    /** The owners that the home has logged as unreachable. {@link OwnerReachabilityChecker} checks them. */
+    Set<String> unreachableIds = Set.of();
+
     private final RoundModel round;
     private final Violations violations;
     private long changeMillis;
@@ -79,6 +82,10 @@ final class WarningModel {
         switch (event.getKindCase()) {
             case WARNING_SENT -> applyWarning(event.getWarningSent(), timeMillis);
             case APPLIED, ACTIVATED, ACTIVATION_APPLIED, EFFECT_REPORTED, NOTICE_SENT -> changeMillis = timeMillis;
+            case OWNER_REACHABILITY_CHANGED -> {
+                unreachableIds = Set.copyOf(event.getOwnerReachabilityChanged().getUnreachableOrganizationsList());
+                changeMillis = timeMillis;
+            }
             default -> {}
         }
     }
@@ -87,7 +94,7 @@ final class WarningModel {
     void checkIsCurrent(long timeMillis) {
         // The home's delay grows with the size of the round. This is an upper bound.
         long delayMillis = MIN_UPDATE_DELAY_MILLIS + round.sumOfferBytes() / OFFER_BYTES_PER_DELAY_MILLISECOND;
-        if (Math.max(getTimeoutMillis(), changeMillis + delayMillis) > timeMillis) {
+        if (Math.max(getTimeoutMillis(), changeMillis + delayMillis) > timeMillis || awaitsNotice()) {
             return;
         }
         Warning expected = computeWarning();
@@ -148,6 +155,9 @@ final class WarningModel {
             violations.add(
                     WARNINGS, "round %s warned at %d, before its timeout or without a change", round.id, timeMillis);
         }
+        if (awaitsNotice()) {
+            violations.add(WARNINGS, "round %s warned at %d, before a notice that was due", round.id, timeMillis);
+        }
         sentWarnings.add(warning);
         Status.applyWarning(warning, statuses);
         warningMillis = timeMillis;
@@ -155,8 +165,27 @@ final class WarningModel {
 
     private boolean isKnown(Warning warning) {
         return sentWarnings.isEmpty()
-                ? warning.getUnconfirmedOrganizationsCount() == 0
+                ? warning.getUnconfirmedOrganizationsCount() == 0 || affectsOnlyUnreachableOwners(warning)
                 : warning.equals(filterNumbers(sentWarnings.getLast(), _ -> false));
+    }
+
+    /** Takes a first warning, which lists every pledge that is not assured. */
+    private boolean affectsOnlyUnreachableOwners(Warning warning) {
+        return warning.getAssuredKw() >= round.terms.getTargetKw()
+                && warning.getAtRiskNumbersCount() == 0
+                && warning.getUnacknowledgedNumbersList().stream()
+                        .map(round::findPledge)
+                        .allMatch(pledge -> pledge != null
+                                && pledge.acknowledged
+                                && unreachableIds.contains(pledge.organizationId));
+    }
+
+    private boolean awaitsNotice() {
+        return round.blockVersion.includesVersion5() && round.hasDelayedNotice();
+    }
+
+    private boolean isConfirmed(HomePledge pledge) {
+        return pledge.acknowledged && !unreachableIds.contains(pledge.organizationId);
     }
 
     private long getTimeoutMillis() {
@@ -170,7 +199,7 @@ final class WarningModel {
 
     private Warning computeWarning() {
         RoundSolver solver = round.getSolver();
-        BitSet assured = solver.solveCalled(pledge -> pledge.acknowledged && pledge.isLive());
+        BitSet assured = solver.solveCalled(pledge -> isConfirmed(pledge) && pledge.isLive());
         BitSet live = solver.solveCalled(HomePledge::isLive);
         Warning.Builder warning = Warning.newBuilder().setAssuredKw(solver.sumCalledKw(assured));
         Set<String> silentIds = new TreeSet<>();
@@ -181,7 +210,7 @@ final class WarningModel {
                     Status status;
                     if (!live.get(pledge.number - 1)) {
                         status = Status.CANCELLED;
-                    } else if (pledge.acknowledged) {
+                    } else if (isConfirmed(pledge)) {
                         status = assured.get(pledge.number - 1) ? Status.ASSURED : Status.AT_RISK;
                     } else if (pledge.deferred && !pledge.activated) {
                         status = Status.AT_RISK;

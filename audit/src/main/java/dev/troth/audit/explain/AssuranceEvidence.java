@@ -4,6 +4,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.clearing.Candidate;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Feature;
@@ -30,6 +31,7 @@ final class AssuranceEvidence {
     private final BitSet acknowledged = new BitSet();
 
     private RoundOpened opened = RoundOpened.getDefaultInstance();
+    private List<String> unreachableIds = List.of();
     private Warning warning = Warning.getDefaultInstance();
 
     void applyEvent(RoundEvent event, long timeMillis) {
@@ -47,6 +49,8 @@ final class AssuranceEvidence {
                     event.getEffectReported().getNumber() - 1,
                     event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
                             && timeMillis < opened.getTerms().getWindow().getEndMillis());
+        } else if (event.hasOwnerReachabilityChanged()) {
+            unreachableIds = event.getOwnerReachabilityChanged().getUnreachableOrganizationsList();
         } else if (event.hasWarningSent()) {
             warning = WarningUpdates.applyUpdate(warning, event.getWarningSent());
         }
@@ -68,11 +72,20 @@ final class AssuranceEvidence {
                 acknowledged.clear(index);
             }
         }
+        BitSet confirmed = PledgeSets.filter(
+                acknowledged,
+                index -> !unreachableIds.contains(
+                        Identifiers.getOrganizationId(candidates.get(index).id())));
         explanation
-                .setAssuredKw(selection.getTotalKw(selection.solve(acknowledged)))
+                .setAssuredKw(selection.getTotalKw(selection.solve(confirmed)))
                 .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());
         for (int number : warning.getUnacknowledgedNumbersList()) {
-            addWarning(getPledge.apply(number), WarningReason.WARNING_REASON_UNACKNOWLEDGED, "it was not acknowledged");
+            addWarning(
+                    getPledge.apply(number),
+                    WarningReason.WARNING_REASON_UNACKNOWLEDGED,
+                    acknowledged.get(number - 1) && !confirmed.get(number - 1)
+                            ? "its organization was unreachable or retired"
+                            : "it was not acknowledged");
         }
         for (int number : warning.getAtRiskNumbersList()) {
             addWarning(

@@ -175,6 +175,12 @@ public final class EventDescriptions {
             case STAND_DOWN_CONFIRMED ->
                 "confirmed the stand-down at "
                         + Times.formatTime(event.getStandDownConfirmed().getAtMillis());
+            case OWNER_REACHABILITY_CHANGED -> {
+                List<String> ownerIds = event.getOwnerReachabilityChanged().getUnreachableOrganizationsList();
+                yield ownerIds.isEmpty()
+                        ? "can reach every owner again"
+                        : "cannot reach " + String.join(", ", ownerIds) + ", whose effects are not assured";
+            }
             case WARNING_SENT -> describeWarning(event.getWarningSent());
             case ASKED_EARLY ->
                 "asked before the deadline for votes on "

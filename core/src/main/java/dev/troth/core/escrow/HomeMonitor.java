@@ -1,9 +1,14 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.core.probe.ProbeSchedule.FAILOVER_MILLIS;
+import static dev.troth.core.probe.ProbeSchedule.MAX_TIMEOUT_MILLIS;
+import static dev.troth.core.probe.ProbeSchedule.WINDOW_PROBE_INTERVAL_MILLIS;
+
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.StoredTimers;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.probe.ProbeSchedule;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
@@ -27,24 +32,8 @@ import java.util.function.BiConsumer;
  * can send no notice and no warning, so each of those rounds is marked until it answers again.
  */
 final class HomeMonitor {
-    private static final long MIN_PROBE_INTERVAL_MILLIS = 1_000;
-
-    /** The longest interval within a window, until {@link #LONG_WINDOW_MILLIS} after the last start. */
-    private static final long WINDOW_PROBE_INTERVAL_MILLIS = 8_000;
-
-    private static final long LONG_WINDOW_MILLIS = 4 * 3_600_000;
-
-    /** Later, an interval is at most this part of the time since that start. */
-    private static final long WINDOW_PROBE_INTERVAL_DIVISOR = 16;
-
-    /** Outages can make the measured round trip arbitrarily long, and a notice is equally late on a link that is so slow. */
-    private static final long MAX_TIMEOUT_MILLIS = 3_000;
-
     /** A probe interval is at most this part of the time since the home's last outcome or start, and of that until the next start. */
     private static final long PROBE_INTERVAL_DIVISOR = 4;
-
-    /** Added to the time at which a probe is overdue, so that a failover of the home marks no round. */
-    private static final long FAILOVER_MILLIS = 2_000;
 
     /** A round that starts sooner counts as unstarted for this long, so that the loss of its first warning is detected. */
     private static final long MIN_MONITORING_MILLIS = 5_000;
@@ -221,16 +210,13 @@ final class HomeMonitor {
                         overdueMillis + FAILOVER_MILLIS);
     }
 
-    /** Probes are due at multiples of a power of two seconds, so one block serves many homes. */
     private long getProbeMillis(String homeId, Home home) {
         if (home.roundCountsByStart.isEmpty() || probes.getOverdueMillis(homeId) != TimerQueue.NEVER) {
             return TimerQueue.NEVER;
         }
         long lastMillis = probes.getAnsweredRequestMillis(homeId);
         long maxIntervalMillis = home.marked.isEmpty() ? getMaxProbeIntervalMillis(homeId, home, lastMillis) : 0;
-        long intervalMillis = MIN_PROBE_INTERVAL_MILLIS
-                * Long.highestOneBit(Math.max(1, maxIntervalMillis / MIN_PROBE_INTERVAL_MILLIS));
-        long probeMillis = (lastMillis / intervalMillis + 1) * intervalMillis;
+        long probeMillis = ProbeSchedule.getNextProbeMillis(lastMillis, maxIntervalMillis);
         // The answer to a probe after a window's end releases that round's timer.
         long endMillis = Math.clamp(home.unmarked.getNextDueMillis(), lastMillis + 1, probeMillis);
         return Math.min(
@@ -246,9 +232,7 @@ final class HomeMonitor {
                 ? distanceMillis / PROBE_INTERVAL_DIVISOR
                 : Math.min(
                         Math.min(distanceMillis, lastMillis - startMillis) / PROBE_INTERVAL_DIVISOR,
-                        lastMillis - startMillis < LONG_WINDOW_MILLIS
-                                ? WINDOW_PROBE_INTERVAL_MILLIS
-                                : (lastMillis - startMillis) / WINDOW_PROBE_INTERVAL_DIVISOR);
+                        ProbeSchedule.getWindowIntervalMillis(lastMillis - startMillis));
     }
 
     private Home getHome(String roundId) {

@@ -153,7 +153,8 @@ public final class StateMachine {
     /** Returns the block time at which the next block is needed even without input, or {@link Long#MAX_VALUE}. */
     public long getNextTimerMillis() {
         long warningMillis = Math.min(
-                actors.rounds.getWarnings().getNextTimerMillis(), actors.escrow.getNextMonitoringMillis(timeMillis));
+                actors.rounds.getWarnings().getNextTimerMillis(timeMillis),
+                actors.escrow.getNextMonitoringMillis(timeMillis));
         return Math.min(
                 getNextProtocolTimerMillis(), Math.min(warningMillis, actors.escrow.getNextPruningMillis(rules)));
     }

@@ -10,15 +10,19 @@ import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What a finalized round knows about the acknowledgements of its effects, and what it has warned of. */
+/** What a finalized round knows about the acknowledgements and the owners of its effects, and what it has warned of. */
 final class Assurance {
     private final BitSet acknowledgedLate;
     private int unreportedCount;
+    /** Indexes into the audience. */
+    private BitSet unreachableOwners;
+
     private @Nullable Warning warning;
 
     Assurance(AssuranceRow row) {
         acknowledgedLate = PledgeSets.decode(row.getAcknowledgedLate());
         unreportedCount = row.getUnreportedCount();
+        unreachableOwners = PledgeSets.decode(row.getUnreachableOwners());
         warning = row.hasWarning() ? row.getWarning() : null;
     }
 
@@ -32,13 +36,22 @@ final class Assurance {
         acknowledgedLate.set(index, isLateAcknowledgement);
     }
 
+    void recordUnreachableOwners(BitSet owners) {
+        unreachableOwners = owners;
+    }
+
+    /** Callers must not change the set. */
+    BitSet getUnreachableOwners() {
+        return unreachableOwners;
+    }
+
     void recordWarning(Warning sent) {
         warning = WarningUpdates.applyUpdate(Objects.requireNonNullElse(warning, Warning.getDefaultInstance()), sent);
     }
 
     /** Returns false if no evaluation can find a reason to send a warning. */
     boolean mayWarn() {
-        return unreportedCount > 0 || !acknowledgedLate.isEmpty() || warning != null;
+        return unreportedCount > 0 || !acknowledgedLate.isEmpty() || !unreachableOwners.isEmpty() || warning != null;
     }
 
     @Nullable
@@ -54,9 +67,16 @@ final class Assurance {
                         && pledges.getState(index).getEffectResponse() == EFFECT_RESPONSE_ACKNOWLEDGED);
     }
 
+    /** Returns the acknowledged pledges whose decline would reach the home. */
+    BitSet selectConfirmed(AcceptedPledges pledges) {
+        return PledgeSets.filter(
+                selectAcknowledged(pledges), index -> !unreachableOwners.get(pledges.getOwnerIndex(index)));
+    }
+
     AssuranceRow toRow() {
         AssuranceRow.Builder row = AssuranceRow.newBuilder()
                 .setUnreportedCount(unreportedCount)
+                .setUnreachableOwners(PledgeSets.encode(unreachableOwners))
                 .setAcknowledgedLate(PledgeSets.encode(acknowledgedLate));
         return (warning == null ? row : row.setWarning(warning)).build();
     }

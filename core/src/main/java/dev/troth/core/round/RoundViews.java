@@ -119,13 +119,13 @@ public final class RoundViews {
         AcceptedPledges pledges = round.getPledges().createSnapshot();
         Supplier<Selection> selections = round.captureSelection(pledges);
         return view -> {
-            BitSet acknowledged = assurance.selectAcknowledged(pledges);
-            if (acknowledged.isEmpty()) {
+            BitSet confirmed = assurance.selectConfirmed(pledges);
+            if (confirmed.isEmpty()) {
                 return view.toBuilder().setAssuredKw(0).build();
             }
             Selection selection = selections.get();
             return view.toBuilder()
-                    .setAssuredKw(selection.getTotalKw(selection.solve(acknowledged)))
+                    .setAssuredKw(selection.getTotalKw(selection.solve(confirmed)))
                     .build();
         };
     }

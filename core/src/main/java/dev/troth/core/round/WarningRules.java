@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a finalized round warns of effects that are not acknowledged, and of which. */
+/** Decides when a finalized round warns of effects that are unacknowledged or have an unreachable owner, and of which. */
 final class WarningRules {
     /** Reports within this time share one update of a warning. */
     private static final long MIN_UPDATE_DELAY_MILLIS = 100;
@@ -40,23 +40,25 @@ final class WarningRules {
         AcceptedPledges pledges = round.getPledges();
         Selection selection = round.captureSelection(pledges).get();
         BitSet live = selection.solve(PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined()));
-        BitSet acknowledged = assurance.selectAcknowledged(pledges);
-        BitSet assured = selection.solve(acknowledged);
+        BitSet confirmed = assurance.selectConfirmed(pledges);
+        BitSet assured = selection.solve(confirmed);
         BitSet deferred = PledgeSets.intersect(live, round.getSettlement().getDeferred());
-        BitSet unacknowledged = PledgeSets.subtract(live, PledgeSets.unite(acknowledged, deferred));
+        BitSet unconfirmed = PledgeSets.subtract(live, PledgeSets.unite(confirmed, deferred));
 
         Warning.Builder builder = Warning.newBuilder().setAssuredKw(selection.getTotalKw(assured));
-        findUnconfirmedOwners(round, unacknowledged, deferred).stream()
+        findUnconfirmedOwners(round, unconfirmed, deferred).stream()
                 .mapToObj(round.getAudience()::getOrganizationId)
                 .forEach(builder::addUnconfirmedOrganizations);
-        PledgeSets.forEachNumber(unacknowledged, builder::addUnacknowledgedNumbers);
+        PledgeSets.forEachNumber(unconfirmed, builder::addUnacknowledgedNumbers);
         PledgeSets.forEachNumber(
-                PledgeSets.subtract(live, PledgeSets.unite(assured, unacknowledged)), builder::addAtRiskNumbers);
+                PledgeSets.subtract(live, PledgeSets.unite(assured, unconfirmed)), builder::addAtRiskNumbers);
         PledgeSets.forEachNumber(
                 PledgeSets.subtract(round.selectCommittedOrRetained(), live), builder::addCancelledNumbers);
         Warning warning = builder.build();
         Warning previous = assurance.findWarning();
-        boolean isKnown = previous == null ? warning.getUnconfirmedOrganizationsCount() == 0 : previous.equals(warning);
+        boolean isKnown = previous == null
+                ? !needsFirstWarning(round, assurance, warning, unconfirmed)
+                : previous.equals(warning);
         if (isKnown) {
             return null;
         }
@@ -65,14 +67,24 @@ final class WarningRules {
                 .build();
     }
 
+    /** An unreachable owner warns its own agents, so it causes no Warning while the target and the others are assured. */
+    private static boolean needsFirstWarning(
+            RoundActor round, Assurance assurance, Warning warning, BitSet unconfirmed) {
+        return warning.getUnconfirmedOrganizationsCount() > 0
+                && (warning.getAssuredKw() < round.getTargetKw()
+                        || warning.getAtRiskNumbersCount() > 0
+                        || !PledgeSets.subtract(unconfirmed, assurance.selectAcknowledged(round.getPledges()))
+                                .isEmpty());
+    }
+
     private static long getTimeoutMillis(RoundActor round) {
         OutcomeSummary outcome = Objects.requireNonNull(round.getOutcome());
         return AcknowledgementTimeout.computeEndMillis(round.getTerms().getWindow(), outcome);
     }
 
     /** An owner that has applied cannot acknowledge a deferred effect, so it is named only if no other owner is. */
-    private static BitSet findUnconfirmedOwners(RoundActor round, BitSet unacknowledged, BitSet deferred) {
-        BitSet owners = round.getPledges().findOwners(unacknowledged);
+    private static BitSet findUnconfirmedOwners(RoundActor round, BitSet unconfirmed, BitSet deferred) {
+        BitSet owners = round.getPledges().findOwners(unconfirmed);
         BitSet deferredOwners = round.getPledges().findOwners(deferred);
         deferredOwners.stream().filter(round.getSettlement()::awaitsApplied).forEach(owners::set);
         return owners.isEmpty() ? deferredOwners : owners;

@@ -3,6 +3,8 @@ package dev.troth.core.round;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.StoredTimers;
+import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -13,17 +15,19 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** The timers of {@link WarningRules}. A settled round leaves memory, and is read again if its timer fires. */
+/** The timers of {@link WarningRules} and {@link OwnerMonitor}. A settled round leaves memory, and is read again if its timer fires. */
 public final class WarningScheduler {
     private final EventLog log;
     private final ActorTable<RoundActor> rounds;
     private final Consumer<RoundActor> evaluator;
     private final BiConsumer<RoundActor, RoundEvent> recorder;
     private final StoredTimers timers = new StoredTimers(Table.WARNING_TIMER);
+    private final OwnerMonitor owners;
 
     WarningScheduler(
             StateReader store,
             EventLog log,
+            PeerProbes probes,
             ActorTable<RoundActor> rounds,
             Consumer<RoundActor> evaluator,
             BiConsumer<RoundActor, RoundEvent> recorder) {
@@ -31,6 +35,7 @@ public final class WarningScheduler {
         this.rounds = rounds;
         this.evaluator = evaluator;
         this.recorder = recorder;
+        owners = new OwnerMonitor(store, probes, rounds, recorder);
         Table.WARNING_TIMER.scanRows(store, RoundTimerRow.parser(), timers::restoreTimer);
     }
 
@@ -40,6 +45,9 @@ public final class WarningScheduler {
         if (assurance == null || event.hasWarningSent()) {
             return;
         }
+        if (event.hasDecided() && log.getRules().has(Feature.OWNER_MONITORING)) {
+            owners.addRound(round);
+        }
         if (assurance.mayWarn()) {
             timers.addTimer(new StoredTimers.Timer(
                     WarningRules.getEvaluationMillis(round, log.getTimeMillis()), round.getId()));
@@ -48,8 +56,9 @@ public final class WarningScheduler {
         }
     }
 
-    /** Sends the warnings that are due, until their cost reaches {@code workLimit}. */
+    /** Monitors the owners, and sends the warnings that are due. Each step ends when its cost reaches {@code workLimit}. */
     public void fireTimers(long workLimit) {
+        owners.fireTimers(log.getTimeMillis(), workLimit);
         long work = 0;
         StoredTimers.Timer timer;
         while (work < workLimit && (timer = timers.pollDue(log.getTimeMillis())) != null) {
@@ -58,7 +67,11 @@ public final class WarningScheduler {
                 // A warning omits the pledges that this notice names, so it must not arrive first.
                 evaluator.accept(round);
             }
-            RoundEvent event = WarningRules.decideWarning(round, log.getTimeMillis());
+            // The event of a notice that still waits sets the timer again.
+            RoundEvent event =
+                    round.getSettlement().isNoticeDue() && log.getRules().has(Feature.NOTICE_BEFORE_WARNING)
+                            ? null
+                            : WarningRules.decideWarning(round, log.getTimeMillis());
             if (event != null) {
                 recorder.accept(round, event);
             }
@@ -66,15 +79,16 @@ public final class WarningScheduler {
         }
     }
 
-    public long getNextTimerMillis() {
-        return timers.getNextDueMillis();
+    public long getNextTimerMillis(long lastBlockMillis) {
+        return Math.min(timers.getNextDueMillis(), owners.getNextTimerMillis(lastBlockMillis));
     }
 
     public long getChargedBytes() {
-        return timers.getChargedBytes();
+        return timers.getChargedBytes() + owners.getChargedBytes();
     }
 
     public void captureChanges(List<RowSource> sources) {
         timers.captureChanges(sources);
+        owners.captureChanges(sources);
     }
 }

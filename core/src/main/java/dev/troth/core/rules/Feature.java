@@ -155,6 +155,12 @@ public enum Feature {
 
     /** A finalized round warns of effects that are not acknowledged, and an owner of a home that does not answer. */
     WARNINGS(4),
+    /** A home probes the owners of the effects that it finalizes, and assures none of an unreachable or retired owner. */
+    OWNER_MONITORING(5),
+    /** A warning waits for a notice that waits for the probe before a standby call. */
+    NOTICE_BEFORE_WARNING(5),
+    /** A response follows its effect's due timers, and an outage until the window's end skips no stand-down. */
+    CHECKED_DEADLINES(5),
     /** A notice that precedes the home's answer has a lower bound as its {@code remaining_kw}. */
     NOTICE_LOWER_BOUND(4),
     /** Applied and Activated list the effects that were not issued, so a bundle shows the state of each. */

@@ -148,8 +148,7 @@ class RetirementTest extends Scenario {
     }
 
     @Test
-    @Tag("known-issue")
-    void tellsNobodyIfARetiredParticipantDeclinesAnAcknowledgedEffect() {
+    void warnsTheDependentIfARetiredParticipantDeclinesAnAcknowledgedEffect() {
         settleWithDependentAcknowledged();
         federation.execute("west", AGENT, createResponse("west:base", EFFECT_RESPONSE_ACKNOWLEDGED));
         federation.runFor(10_000);
@@ -159,9 +158,11 @@ class RetirementTest extends Scenario {
         federation.runFor(120_000);
 
         assertThat(getPledge("west:base").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_DECLINED);
-        assertThat(getRound(ROUND).getAssuredKw()).isEqualTo(60);
+        assertThat(getRound(ROUND).getAssuredKw()).isZero();
         assertThat(federation.getOrganization("east").notices).isEmpty();
-        assertThat(federation.getOrganization("east").warnings).isEmpty();
+        assertThat(federation.getOrganization("east").warnings)
+                .extracting(EffectWarning::getReason)
+                .containsExactly(WARNING_REASON_CONDITION_AT_RISK);
     }
 
     @Test

@@ -217,6 +217,10 @@ final class TestOrganization {
                 : machine.getNextProtocolTimerMillis() == Long.MAX_VALUE;
     }
 
+    long getChargedWarningBytes() {
+        return machine.getActors().rounds.getWarnings().getChargedBytes();
+    }
+
     boolean isInMemory(String roundId) {
         return machine.getActors().participations.getTable().isResident(roundId)
                 || machine.getActors().rounds.getTable().isResident(roundId);

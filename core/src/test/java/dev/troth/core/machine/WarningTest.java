@@ -31,7 +31,6 @@ import dev.troth.proto.StreamMessage;
 import dev.troth.proto.WarningReason;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,8 +97,7 @@ class WarningTest extends Scenario {
     }
 
     @Test
-    @Tag("known-issue")
-    void warnsNoPlantOfACutOffHomeIfAnotherPlantThenTrips() {
+    void warnsThePlantOfACutOffHomeIfAnotherPlantThenTrips() {
         pledgeAll(createRoundTerms(800));
         federation.runUntil(DEADLINE + 1_000);
         acknowledge("home", "east", "west");
@@ -111,7 +109,7 @@ class WarningTest extends Scenario {
         federation.runUntil(startMillis + 30_000);
 
         assertThat(listReasons("west")).isNotEmpty();
-        assertThat(federation.getOrganization("home").warnings).isEmpty();
+        assertThat(listReasons("home")).containsExactly(WARNING_REASON_TARGET_AT_RISK);
         assertThat(federation.getOrganization("home").notices).isEmpty();
     }
 
@@ -355,7 +353,10 @@ class WarningTest extends Scenario {
 
         federation.delayLinks("west", oneWayMillis);
         federation.runUntil(START + 600_000);
-        assertThat(listReasons("west")).containsExactly(WARNING_REASON_HOME_UNREACHABLE);
+        // The second entry has the same reason, and adds that the home no longer counts on west.
+        assertThat(federation.getOrganization("west").warnings)
+                .extracting(warning -> warning.getReason() + " " + warning.getUnconfirmedOrganizationsList())
+                .containsExactly(WARNING_REASON_HOME_UNREACHABLE + " []", WARNING_REASON_HOME_UNREACHABLE + " [west]");
 
         federation.runFor(150_000);
         assertThat(getRound("west", ROUND_ID).getHomeUnreachable()).isFalse();
