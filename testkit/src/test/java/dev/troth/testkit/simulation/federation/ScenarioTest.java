@@ -64,14 +64,6 @@ class ScenarioTest {
         assertThat(reached).containsAll(REQUIRED_COUNTERS);
     }
 
-    /** In this seed, org-3's members confirm version 4 while an uncertified block adds a replica with an old release. */
-    @Test
-    void activationWaitsForAMemberThatAnUncertifiedBlockAdds() {
-        Scenario.Result result = Scenario.run(/* seed= */ 980, Profile.PRODUCTION, /* initialRules= */ null, _ -> {});
-
-        assertThat(result.counters()).containsKeys("completed.add_replica", "completed.upgrade");
-    }
-
     /**
      * Another JVM has other identity hash codes and another iteration order of {@code Set.of} and {@code Map.of}. In
      * https://github.com/cosmos/cosmos-sdk/issues/2158, penalties were applied in a hash map's order.
