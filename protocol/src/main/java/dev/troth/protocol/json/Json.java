@@ -14,6 +14,7 @@ import com.fasterxml.jackson.core.util.Separators;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.ControlCharacters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,15 +79,16 @@ public final class Json {
         owner.setField(field.descriptor(), value);
     }
 
+    /** Escapes every control and format character, so that the result is safe on a terminal. */
     public static String print(MessageOrBuilder message) {
-        return new String(printUtf8(message), UTF_8);
+        return ControlCharacters.escape(new String(printUtf8(message), UTF_8));
     }
 
     public static byte[] printUtf8(MessageOrBuilder message) {
         return write(message, null);
     }
 
-    /** Indents by two spaces. The result has no final newline. */
+    /** As {@link #print}, indented by two spaces. The result has no final newline. */
     public static String printPretty(MessageOrBuilder message) {
         DefaultIndenter indenter = new DefaultIndenter("  ", "\n");
         Separators separators = Separators.createDefaultInstance()
@@ -96,7 +98,7 @@ public final class Json {
         PrettyPrinter printer = new DefaultPrettyPrinter(separators)
                 .withObjectIndenter(indenter)
                 .withArrayIndenter(indenter);
-        return new String(write(message, printer), UTF_8);
+        return ControlCharacters.escape(new String(write(message, printer), UTF_8));
     }
 
     private static byte[] write(MessageOrBuilder message, @Nullable PrettyPrinter printer) {

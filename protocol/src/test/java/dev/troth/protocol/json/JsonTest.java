@@ -16,12 +16,14 @@ import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.StandDown;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -47,6 +49,20 @@ class JsonTest {
     void omitsParserFeaturesFromErrors(String json, String expectedSuffix) {
         assertThatThrownBy(() -> Json.parse(json.getBytes(UTF_8), SubmitPledgeRequest.newBuilder()))
                 .hasMessageEndingWith(expectedSuffix);
+    }
+
+    @Test
+    void escapesWhatATerminalWouldInterpret() {
+        int[] codePoints = {0x1B, 0x7F, 0x9B, 0x202E, 0xE0001, 'é'};
+        StandDown order = StandDown.newBuilder()
+                .setReason(new String(codePoints, 0, codePoints.length))
+                .build();
+
+        for (String json : List.of(Json.print(order), Json.printPretty(order))) {
+            assertThat(json).matches("[ -~\né]*").contains("é");
+            assertThat(Json.parse(json.getBytes(UTF_8), StandDown.newBuilder()).build())
+                    .isEqualTo(order);
+        }
     }
 
     @Test
