@@ -36,7 +36,7 @@ def report_step(text: str) -> None:
 
 def normalize_verdict(output: str) -> str:
     """Returns the first line of `output`, with a bundle's last height worded as releases up to 0.2.0 word it."""
-    verdict = output.splitlines()[0].removesuffix("; later declines and notices may be missing")
+    verdict = output.splitlines()[0].partition("; later declines")[0]
     return verdict.replace(", with every event before height ", " through height ")
 
 

@@ -79,6 +79,16 @@ class LauncherTest {
         assertThat(installation.resolve("sdk/proto/troth/v1/api.proto")).isNotEmptyFile();
     }
 
+    /** Otherwise the driver extracts its library, which fails if the temporary directory is read-only or has noexec. */
+    @Test
+    void loadsSqlitesLibraryFromTheRelease() throws Exception {
+        installRelease("0.5.0", "netty-1.jar");
+
+        assertThat(runLauncher(Map.of(), "history", "rounds"))
+                .contains("-Dorg.sqlite.lib.path="
+                        + installation.resolve("lib/current").toRealPath());
+    }
+
     @Test
     void containsTheTargetOfEveryRelativeLink() throws Exception {
         installRelease("0.4.0", "netty-1.jar");

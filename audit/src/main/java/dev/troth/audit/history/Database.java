@@ -11,11 +11,13 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteOpenMode;
 
 /** One SQLite connection. A failure throws {@link UncheckedIOException} with the file's path. Not thread-safe. */
 final class Database implements AutoCloseable {
     private static final int CACHE_KIB = 256 << 10;
-    private static final int LOCK_TIMEOUT_MILLIS = 30_000;
+    /** An update waits for the running queries, and one over years of history takes minutes. */
+    private static final int LOCK_TIMEOUT_MILLIS = 1_800_000;
 
     interface Reader<T> {
         T read(ResultSet rows) throws SQLException, IOException;
@@ -32,11 +34,14 @@ final class Database implements AutoCloseable {
     Database(Path file, boolean readOnly) {
         this.file = file;
         var config = new SQLiteConfig();
-        config.setReadOnly(readOnly);
+        // A read-only connection cannot roll back the journal of a killed update. SQLite opens a protected file
+        // read-only.
+        config.resetOpenMode(SQLiteOpenMode.CREATE);
         config.setCacheSize(-CACHE_KIB);
         config.setBusyTimeout(LOCK_TIMEOUT_MILLIS);
         config.setGetGeneratedKeys(false);
         connection = run(() -> config.createConnection("jdbc:sqlite:" + file.toUri()));
+        executeScript("PRAGMA query_only = " + readOnly);
     }
 
     void executeScript(String sql) {

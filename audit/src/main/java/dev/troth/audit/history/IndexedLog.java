@@ -42,7 +42,9 @@ public record IndexedLog(BackupManifest manifest, ByteString headerHash, long ti
     public void requirePrefixOf(LongFunction<ArchivedBlock> readBlock, long lastHeight) throws VerificationException {
         long height = manifest.getHeight();
         if (height > lastHeight) {
-            throw new VerificationException("the archive ends at height=" + lastHeight + ", but " + describe());
+            // The index keeps only its last header, so a shorter archive cannot be compared with it.
+            throw InputErrors.create("the index is ahead of the archive, which ends at height=" + lastHeight + ": "
+                    + describe() + "; nothing has changed, use an archive that reaches that height");
         }
         if (height > 0
                 && !headerHash.equals(Hashes.hashHeader(

@@ -10,6 +10,7 @@ import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedHistory;
 import dev.troth.audit.ScriptedOrganization;
 import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.Window;
@@ -105,6 +106,32 @@ class HistoryIndexTest {
                             getFile(), other.getFederation(), other.a::readBlock, lastHeight))
                     .hasMessageContaining("at height=" + lastHeight);
         }
+    }
+
+    @Test
+    void callsNoShorterArchiveInvalid() throws Exception {
+        HistoryIndexer.updateIndex(getFile(), VERSION_2.getFederation(), VERSION_2.a::readBlock, 9);
+
+        assertThatThrownBy(() ->
+                        HistoryIndexer.updateIndex(getFile(), VERSION_2.getFederation(), VERSION_2.a::readBlock, 8))
+                .isNotInstanceOf(VerificationException.class)
+                .hasMessageContaining("the index is ahead");
+    }
+
+    /** A copy of both files during a transaction that has spilled its cache is what a killed update leaves. */
+    @Test
+    void readsAnIndexWhoseUpdateWasKilled() throws Exception {
+        Path liveFile = directory.resolve("live.db");
+        Files.copy(Fixtures.HISTORY_INDEX_FILE, liveFile);
+        try (var database = new Database(liveFile, /* readOnly= */ false)) {
+            database.executeScript("PRAGMA cache_size = 1; BEGIN IMMEDIATE; DELETE FROM pledges;"
+                    + " INSERT INTO block_keys VALUES (hex(zeroblob(500000)), 1)");
+            Files.copy(liveFile, getFile());
+            Files.copy(Path.of(liveFile + "-journal"), Path.of(getFile() + "-journal"));
+        }
+
+        assertThat(query((queries, csv) -> queries.writePledges(null, null, csv)))
+                .anyMatch(row -> row.get("pledge_id").equals("c:standby-5"));
     }
 
     @Test

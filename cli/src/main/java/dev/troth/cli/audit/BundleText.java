@@ -29,7 +29,7 @@ final class BundleText {
                 + round.events().size() + " events and " + round.certificateCount()
                 + " certificates, with every event before height "
                 + last.getHeight() + " (" + Times.formatTime(last.getTimeMillis())
-                + "); later declines and notices may be missing";
+                + "); later declines, notices, stand-downs and delivery reports may be missing";
     }
 
     static void printExplanation(CheckedBundle bundle, RoundExplanation explanation, PrintWriter out) {

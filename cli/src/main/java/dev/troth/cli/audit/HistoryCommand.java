@@ -1,12 +1,18 @@
 package dev.troth.cli.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.FileBackedOutputStream;
 import dev.troth.audit.history.HistoryQueries;
+import dev.troth.audit.history.IndexedLog;
 import dev.troth.cli.common.TimeOptions;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +34,9 @@ public final class HistoryCommand {
     private static final String DURING_DESCRIPTION = "Only delivery windows that overlap START/END or START/DURATION.";
     private static final String RESOURCE_DESCRIPTION = "Only this resource, by its name or id.";
 
+    /** A larger result goes through a private temporary file. */
+    private static final int MAX_MEMORY_BUFFER_BYTES = 64 << 20;
+
     /** Prints CSV, and says on standard error how far the index reaches. */
     abstract static class Query extends VerifyingCommand {
         @Parameters(paramLabel = "INDEX", description = "The index file.")
@@ -38,12 +47,22 @@ public final class HistoryCommand {
 
         abstract void writeRows(HistoryQueries queries, Appendable output);
 
+        /** Prints only after it has closed the index, because a reader that pauses would keep an update from committing. */
         @Override
         final void execute() throws IOException {
-            try (var queries = new HistoryQueries(indexFile.toRealPath())) {
-                writeRows(queries, getOut());
+            var buffer = new FileBackedOutputStream(MAX_MEMORY_BUFFER_BYTES);
+            try {
+                IndexedLog log;
+                try (var queries = new HistoryQueries(indexFile.toRealPath());
+                        var rows = new BufferedWriter(new OutputStreamWriter(buffer, UTF_8))) {
+                    writeRows(queries, rows);
+                    log = queries.getLog();
+                }
+                buffer.asByteSource().asCharSource(UTF_8).copyTo(getOut());
                 getOut().flush();
-                getErr().println("troth: " + queries.getLog().describe());
+                getErr().println("troth: " + log.describe());
+            } finally {
+                buffer.reset();
             }
         }
 

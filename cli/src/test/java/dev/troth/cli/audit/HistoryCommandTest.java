@@ -8,6 +8,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,28 @@ class HistoryCommandTest {
         assertThat(runCommand("report", index, "--month", "2027-13")).contains("--month", "such as 2027-03");
         assertThat(runCommand("report", index, "--month", "2027-01")).contains("needs --time-zone");
         assertThat(runCommand("pledges", index, "--resource", "a:plant")).contains("a resource of b");
+    }
+
+    @Test
+    void holdsNoLockWhileItsReaderPauses() {
+        Path index = directory.resolve("b.index");
+        updateIndex(index);
+        var output = new StringWriter() {
+            @Override
+            public void write(String text, int offset, int length) {
+                try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + index + "?busy_timeout=0");
+                        Statement statement = connection.createStatement()) {
+                    statement.execute("BEGIN EXCLUSIVE");
+                } catch (SQLException e) {
+                    throw new AssertionError("an update could not commit", e);
+                }
+                super.write(text, offset, length);
+            }
+        };
+
+        Main.createCommandLine().setOut(new PrintWriter(output)).execute("history", "rounds", index.toString());
+
+        assertThat(output.toString()).contains("a:evening-peak,FINALIZED");
     }
 
     @Test
