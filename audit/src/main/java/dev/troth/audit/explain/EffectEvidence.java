@@ -69,7 +69,6 @@ final class EffectEvidence {
     private final Set<String> decliningOrganizationIds = new HashSet<>();
     private Rules roundRules = Rules.VERSION_1;
     private long windowEndMillis;
-    private int acceptedCount;
     private boolean settled;
 
     EffectEvidence(IntFunction<PledgeExplanation.Builder> getPledge) {
@@ -88,9 +87,9 @@ final class EffectEvidence {
                 String replacedId =
                         event.getOfferAnswered().getOffer().getTerms().getReplaces();
                 if (!event.getOfferAnswered().hasRefusal()) {
-                    acceptedCount++;
                     if (!replacedId.isEmpty()) {
-                        replacementNumbers.put(replacedId, acceptedCount);
+                        replacementNumbers.put(
+                                replacedId, event.getOfferAnswered().getNumber());
                     }
                 } else if (!replacedId.isEmpty()) {
                     recordRefusedChange(replacedId, ownerHeader.getOrganizationId());

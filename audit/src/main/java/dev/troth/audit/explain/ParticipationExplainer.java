@@ -38,6 +38,7 @@ public final class ParticipationExplainer {
         List<CertifiedEvent> events = new ArrayList<>();
         List<TimelineEntry.Builder> eventEntries = new ArrayList<>();
         List<TimelineEntry.Builder> entries = new ArrayList<>();
+        boolean isIgnored = false;
         for (VerifiedMessage verified :
                 Iterables.concat(participation.received(), participation.sent(), participation.abandonments())) {
             BlockHeader header = verified.header();
@@ -53,7 +54,12 @@ public final class ParticipationExplainer {
                     .setDescription(describeMessage(verified));
             entries.add(entry);
             RoundEvent event = toEvent(message);
-            if (participation.disagreements().isEmpty() && event.getKindCase() != RoundEvent.KindCase.KIND_NOT_SET) {
+            // A participant that has abandoned the round ignores the outcome, and the home's later messages.
+            isIgnored = !verified.sender().equals(participation.participantId())
+                    && (isIgnored || (message.hasOutcome() && participation.isAbandoned()));
+            if (participation.disagreements().isEmpty()
+                    && !isIgnored
+                    && event.getKindCase() != RoundEvent.KindCase.KIND_NOT_SET) {
                 long timeMillis =
                         message.hasPledgeAnswer() ? message.getPledgeAnswer().getTimeMillis() : header.getTimeMillis();
                 events.add(new CertifiedEvent(
@@ -73,6 +79,12 @@ public final class ParticipationExplainer {
             eventEntries
                     .get(index)
                     .setDescription(explanation.getTimeline(index).getDescription());
+        }
+        if (participation.disagreements().isEmpty()) {
+            for (VerifiedMessage verified : participation.abandonments()) {
+                AbandonmentEvidence.explainAbandonment(
+                        participation, verified.message().getAbandoned(), explanation);
+            }
         }
         explanation.clearTimeline();
         entries.stream()
@@ -152,7 +164,9 @@ public final class ParticipationExplainer {
                         .setSummary(message.getOutcome().getSummary())
                         .setDispositions(message.getOutcome().getDispositions());
             case ACTIVATE ->
-                event.getActivatedBuilder().addAllNumbers(message.getActivate().getNumbersList());
+                event.getActivatedBuilder()
+                        .addAllNumbers(message.getActivate().getNumbersList())
+                        .addAllLostNumbers(message.getActivate().getLostNumbersList());
             case NOTICE ->
                 event.getNoticeSentBuilder()
                         .setRemainingKw(message.getNotice().getRemainingKw())

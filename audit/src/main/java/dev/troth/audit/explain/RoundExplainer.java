@@ -19,6 +19,7 @@ import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Applied;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.DeclineCause;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Event;
 import dev.troth.proto.OfferAnswered;
@@ -91,6 +92,9 @@ public final class RoundExplainer {
                 evidence.explainEffect(number);
             }
         }
+        if (!explainer.explanation.hasOutcome()) {
+            explainer.explainWithdrawals();
+        }
         if (hasAllPledges) {
             assurance.explainAssurance(explainer.explanation, explainer::getPledge);
         }
@@ -141,6 +145,16 @@ public final class RoundExplainer {
             withdrawals.put(
                     pledge.getTerms().getReplaces(),
                     "replaced by " + pledge.getId() + " at " + Times.formatTime(timeMillis));
+        }
+    }
+
+    /** A withdrawal is final, although only the outcome logs the disposition. */
+    private void explainWithdrawals() {
+        for (PledgeExplanation.Builder pledge : acceptedByNumber.values()) {
+            String reason = withdrawals.get(pledge.getId());
+            if (reason != null) {
+                pledge.setDisposition(Disposition.DISPOSITION_WITHDRAWN).setReason(reason);
+            }
         }
     }
 

@@ -4,12 +4,14 @@ import com.google.protobuf.Message;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Receipts;
 import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.Abandoned;
 import dev.troth.proto.Federation;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
@@ -85,14 +87,36 @@ public final class ReceiptFiles {
             throw new VerificationException("the response has no receipt; a round gets one with its outcome");
         }
         VerifiedMessage verified = Receipts.verify(federation, round.getReceipt());
-        OutcomeSummary summary = verified.message().getOutcome().getSummary();
-        checkClaim("id", verified.message().hasOutcome() && round.getId().equals(getRoundId(verified)));
+        OutcomeSummary summary = verified.message().hasAbandoned()
+                ? summarizeAbandonment(round.getId(), verified)
+                : getOutcomeSummary(round.getId(), verified);
         checkClaim("status", round.getStatus() == summary.getStatus());
         checkClaim("committed_kw", round.getCommittedKw() == summary.getCommittedKw());
         checkClaim("abort_reason", round.getAbortReasonValue() == summary.getAbortReasonValue());
         checkClaim("shortfall_kw", round.getShortfallKw() == summary.getShortfallKw());
         checkClaim("decided_at", round.getDecidedAtMillis() == summary.getDecidedAtMillis());
         return verified;
+    }
+
+    private static OutcomeSummary getOutcomeSummary(String roundId, VerifiedMessage verified)
+            throws VerificationException {
+        checkClaim("id", verified.message().hasOutcome() && roundId.equals(getRoundId(verified)));
+        return verified.message().getOutcome().getSummary();
+    }
+
+    /** An organization certifies to itself that it has abandoned a round. */
+    private static OutcomeSummary summarizeAbandonment(String roundId, VerifiedMessage verified)
+            throws VerificationException {
+        Abandoned abandoned = verified.message().getAbandoned();
+        checkClaim(
+                "id",
+                roundId.equals(Identifiers.join(
+                        abandoned.getHomeId(), verified.message().getRoundName())));
+        checkClaim("status", verified.sender().equals(verified.receiver()) && !abandoned.getOutcomeKnown());
+        return OutcomeSummary.newBuilder()
+                .setStatus(RoundStatus.ROUND_STATUS_ABANDONED)
+                .setDecidedAtMillis(abandoned.getTimeMillis())
+                .build();
     }
 
     private static String getRoundId(VerifiedMessage fromHome) {
