@@ -310,6 +310,7 @@ class OffloadTest extends OffloadScenario {
 
         assertThat(status.getScrubComplete()).isTrue();
         assertThat(status.getDamagedBlockCount()).isZero();
+        expected.put("org-2/probe-" + getReplica(0).getId() + "-scrub", ByteString.copyFromUtf8("store_index=0\n"));
         assertThat(firstStore.objects).isEqualTo(expected);
     }
 
