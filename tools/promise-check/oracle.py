@@ -36,7 +36,7 @@ def get_total_kw(members):
     return sum(member.counted_kw for member in members.values())
 
 
-def evaluate_condition(condition, members):
+def evaluate_condition(condition, members, has_participants: bool = True):
     if not condition:
         return True
     [(kind, value)] = (each for each in condition.items() if each[0] != "min_kw")
@@ -46,7 +46,7 @@ def evaluate_condition(condition, members):
         case "zone_total_at_least":
             return sum(each.counted_kw for each in members.values() if each.zone == value["zone"]) >= value["kw"]
         case "participants_at_least":
-            return len({each.resource for each in members.values()}) >= value
+            return has_participants and len({each.resource for each in members.values()}) >= value
         case "requires_pledge":
             return any(
                 each.kw >= condition.get("min_kw", each.required_kw_by_id[value])
@@ -55,7 +55,7 @@ def evaluate_condition(condition, members):
             )
         case "requires_resource":
             return sum(each.kw for each in members.values() if each.resource == value) >= condition.get("min_kw", 1)
-    results = [evaluate_condition(child, members) for child in value["conditions"]]
+    results = [evaluate_condition(child, members, has_participants) for child in value["conditions"]]
     return sum(results) >= {"all_of": len(results), "any_of": 1, "at_least": value.get("count")}[kind]
 
 
@@ -86,7 +86,10 @@ def select_by_merit(members, bids, target_kw, cap_kw, unconfirmed_ids: set[str])
         excess_kw = get_total_kw(members) - cap_kw
         if excess_kw <= 0 or bid.id not in members or not members[bid.id].counted_kw:
             continue
-        if bid.kw - bid.min_kw < excess_kw:
+        # The rule lowers a pledge in place of a release only if the target alone makes its condition true.
+        target_only = {"": Member({}, "", "", target_kw, True, {})}
+        is_independent = evaluate_condition(members[bid.id].condition, target_only, has_participants=False)
+        if bid.kw - bid.min_kw < excess_kw or not is_independent:
             remaining = solve_conditions({key: each for key, each in members.items() if key != bid.id})
             if meets_target(remaining):
                 members = remaining

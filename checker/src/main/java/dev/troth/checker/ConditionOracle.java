@@ -79,6 +79,13 @@ final class ConditionOracle {
         };
     }
 
+    /** Returns whether a total of {@code totalKw} makes the pledge's condition true by itself. */
+    boolean holdsAtTotal(int index, long totalKw) {
+        Members members = new Members(new BitSet(), this::getOfferedKw);
+        members.totalKw = totalKw;
+        return members.satisfies(offers.get(index).getTerms().getCondition());
+    }
+
     long getTotalKw(BitSet members) {
         return getTotalKw(members, this::getOfferedKw);
     }

@@ -12,6 +12,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
 
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundDecided;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -36,8 +37,12 @@ final class GrantSelectionChecker implements SelectionChecker {
     }
 
     @Override
-    public boolean justifiesShortfall(OutcomeSummary summary) {
+    public boolean justifiesShortfall(RoundDecided decision) {
+        OutcomeSummary summary = decision.getSummary();
         WitnessSearch search = closing.createSearch(claim -> claim.attainableKw);
+        if (round.blockVersion.includesVersion5()) {
+            return justifiesVersion5Shortfall(decision, search);
+        }
         if (round.terms.getMaxKw() != 0
                 && summary.getShortfallKw() == round.terms.getTargetKw()
                 && solver.conditions.getTotalKw(search.solveFitting(new BitSet())) > round.terms.getMaxKw()) {
@@ -50,6 +55,39 @@ final class GrantSelectionChecker implements SelectionChecker {
                 && (limited
                         ? search.isContested()
                         : !search.findsSuperset(new BitSet(), solver.matchTarget(_ -> true)));
+    }
+
+    /** A search that gave up states no shortfall. Any other abort is exact, and what is not taken misses the target. */
+    private boolean justifiesVersion5Shortfall(RoundDecided decision, WitnessSearch search) {
+        long shortfallKw = decision.getSummary().getShortfallKw();
+        long targetKw = round.terms.getTargetKw();
+        if (limited) {
+            return shortfallKw == 0 && mayReachStepLimit(search);
+        }
+        if (decision.getSmallestSelectionKw() != 0) {
+            SelectionOracle oracle = search.createOracle(solver.select(_ -> true));
+            return round.terms.getMaxKw() != 0
+                    && shortfallKw == targetKw
+                    && decision.getSmallestSelectionKw() > round.terms.getMaxKw()
+                    && (oracle.isDecidable()
+                            ? oracle.findSmallestTotalKw() == decision.getSmallestSelectionKw()
+                            : !solver.fitsMaximum(search.solveUncontested()));
+        }
+        long reachedKw = targetKw - shortfallKw;
+        return shortfallKw > 0
+                && reachedKw <= solver.conditions.getTotalKw(search.solveFitting(new BitSet()))
+                && !search.findsSuperset(new BitSet(), members -> solver.conditions.getTotalKw(members) > reachedKw)
+                && solver.conditions.getTotalKw(
+                                solver.solveOffered(pledge -> pledge.disposition != DISPOSITION_CAPACITY_TAKEN))
+                        <= reachedKw;
+    }
+
+    private boolean mayReachStepLimit(WitnessSearch search) {
+        if (!round.blockVersion.includesVersion5()) {
+            return search.isContested();
+        }
+        return (search.isContested() || round.terms.getCapKw() != 0)
+                && !search.createOracle(new BitSet()).isExactInstance();
     }
 
     @Override
@@ -74,7 +112,8 @@ final class GrantSelectionChecker implements SelectionChecker {
                 .forEach(pledge -> violations.add(
                         NO_DOUBLE_COUNT, "round %s selected %s beyond its grant", round.id, pledge.getId()));
         if (limited
-                ? !search.isContested() || !search.solveUncontested().stream().allMatch(selected::get)
+                ? !mayReachStepLimit(search)
+                        || !search.solveUncontested().stream().allMatch(selected::get)
                 : search.findsSuperset(selected, members -> !members.equals(selected))) {
             violations.add(
                     DISPOSITIONS,

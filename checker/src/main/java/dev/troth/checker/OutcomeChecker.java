@@ -16,8 +16,10 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Judges one round's decision, given the pledges, votes and grants that its home had logged. */
@@ -28,6 +30,7 @@ final class OutcomeChecker {
     private final List<Offer> offers;
     private final ConditionOracle oracle;
     private final SelectionChecker selectionChecker;
+    private final boolean searchLimited;
     private final Violations violations;
 
     OutcomeChecker(RoundModel round, boolean searchLimited, Violations violations) {
@@ -39,6 +42,7 @@ final class OutcomeChecker {
         this.selectionChecker = round.closing == null
                 ? new VoteSelectionChecker(round, violations)
                 : new GrantSelectionChecker(round, round.closing, searchLimited, violations);
+        this.searchLimited = searchLimited;
         this.violations = violations;
     }
 
@@ -63,7 +67,7 @@ final class OutcomeChecker {
     private void checkAborted(RoundDecided decision, long timeMillis) {
         OutcomeSummary summary = decision.getSummary();
         boolean justified = switch (summary.getAbortReason()) {
-            case ABORT_REASON_TARGET_NOT_MET -> selectionChecker.justifiesShortfall(summary);
+            case ABORT_REASON_TARGET_NOT_MET -> selectionChecker.justifiesShortfall(decision);
             case ABORT_REASON_CANCELLED -> decision.hasCancelledBy();
             case ABORT_REASON_EXPIRED -> round.hasExpired(timeMillis);
             case ABORT_REASON_UNSPECIFIED, UNRECOGNIZED -> false;
@@ -113,7 +117,8 @@ final class OutcomeChecker {
         }
         checkCalledAmounts(committed, committedKw, oracle.getTotalKw(holding));
         if (terms.getCapKw() != 0 && offers.size() <= MeritOrderOracle.MAX_PLEDGE_COUNT) {
-            checkMeritOrder(holding, committedKw);
+            findMeritOrderViolation(holding, committedKw)
+                    .ifPresent(text -> violations.add(CAP, "round %s %s", round.id, text));
         }
         new SupportChecker(round, timeMillis, violations).checkFinalized();
     }
@@ -145,22 +150,28 @@ final class OutcomeChecker {
         }
     }
 
-    /** A later pass may replace the first only if the first misses the cap, and only with a smaller total. */
-    private void checkMeritOrder(BitSet holding, long committedKw) {
-        var firstPass = new MeritOrderOracle(terms, offers, oracle, holding, solver.select(solver::canCarry));
-        if (firstPass.getTotalKw() > terms.getCapKw() && committedKw < firstPass.getTotalKw()) {
-            return;
+    /** Up to version 4, a later pass may replace the first only if the first misses the cap, and only with a smaller total. */
+    private Optional<String> findMeritOrderViolation(BitSet holding, long committedKw) {
+        BitSet confirmed = solver.select(solver::canCarry);
+        ClosingModel closing = round.closing;
+        RulesVersion version = closing == null ? round.version : round.blockVersion;
+        var firstPass = MeritOrderOracle.runFirstPass(terms, version, offers, oracle, holding, confirmed);
+        boolean fitsCap = firstPass.getTotalKw() <= terms.getCapKw();
+        if (closing == null || !version.includesVersion5()) {
+            return !fitsCap && committedKw < firstPass.getTotalKw()
+                    ? Optional.empty()
+                    : firstPass.describeDifference(holding, solver::getCalledKw);
         }
-        holding.stream()
-                .filter(index -> solver.getCalledKw(index) != firstPass.getCalledKw(index))
-                .findFirst()
-                .ifPresent(index -> violations.add(
-                        CAP,
-                        "round %s called %d kW of number %d, but the merit order calls %d kW",
-                        round.id,
-                        solver.getCalledKw(index),
-                        index + 1,
-                        firstPass.getCalledKw(index)));
+        long[] calledKw = new long[offers.size()];
+        Arrays.setAll(calledKw, solver::getCalledKw);
+        return searchLimited
+                ? Optional.empty()
+                : closing.createSearch(claim -> claim.grantedKw)
+                        .createOracle(confirmed)
+                        .findViolation(holding, calledKw)
+                        .or(() -> fitsCap
+                                ? firstPass.describeDifference(holding, solver::getCalledKw)
+                                : Optional.empty());
     }
 
     private boolean isReducible(int index, long committedKw) {

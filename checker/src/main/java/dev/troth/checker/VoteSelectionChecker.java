@@ -6,6 +6,7 @@ import dev.troth.proto.Disposition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Vote;
 import java.util.BitSet;
@@ -31,7 +32,8 @@ final class VoteSelectionChecker implements SelectionChecker {
     }
 
     @Override
-    public boolean justifiesShortfall(OutcomeSummary summary) {
+    public boolean justifiesShortfall(RoundDecided decision) {
+        OutcomeSummary summary = decision.getSummary();
         checkRetries();
         long possibleKw = solver.conditions.getTotalKw(solver.solveOffered(pledge -> pledge.vote != Vote.VOTE_TAKEN));
         return possibleKw < terms.getTargetKw() && summary.getShortfallKw() == terms.getTargetKw() - possibleKw;

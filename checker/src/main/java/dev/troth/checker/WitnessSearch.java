@@ -1,6 +1,7 @@
 package dev.troth.checker;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
@@ -50,6 +51,19 @@ final class WitnessSearch {
                 .toList()
                 .forEach(claim -> claim.pledges.forEach(pledge -> members.clear(pledge.number - 1)));
         return round.getSolver().conditions.solve(members);
+    }
+
+    /** @param confirmed the pledges that may carry the target */
+    SelectionOracle createOracle(BitSet confirmed) {
+        RoundSolver solver = round.getSolver();
+        List<SelectionOracle.Claim> limits = new ArrayList<>();
+        for (HomeClaim claim : claims) {
+            var pledges = new BitSet();
+            claim.pledges.forEach(pledge -> pledges.set(pledge.number - 1));
+            limits.add(new SelectionOracle.Claim(pledges, limitKw.applyAsLong(claim)));
+        }
+        return new SelectionOracle(
+                round.terms, solver.offers, solver.conditions, solver.solveOffered(_ -> true), confirmed, limits);
     }
 
     boolean isContested() {

@@ -12,6 +12,7 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 import dev.troth.audit.bundle.ProbeAnswers;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.AbortReason;
 import dev.troth.proto.Activate;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -56,7 +57,10 @@ public final class EventDescriptions {
     public static String describeOutcome(OutcomeSummary summary) {
         return switch (summary.getAbortReason()) {
             case ABORT_REASON_UNSPECIFIED -> "finalized with " + summary.getCommittedKw() + " kW";
-            case ABORT_REASON_TARGET_NOT_MET -> "aborted " + summary.getShortfallKw() + " kW short of its target";
+            case ABORT_REASON_TARGET_NOT_MET ->
+                summary.getShortfallKw() == 0
+                        ? "aborted because its search for a selection ended at the step limit, although one may exist"
+                        : "aborted " + summary.getShortfallKw() + " kW short of its target";
             case ABORT_REASON_CANCELLED -> "aborted on cancellation";
             case ABORT_REASON_EXPIRED -> "aborted undecided at its decide_by time or the end of its window";
             case UNRECOGNIZED -> "aborted with abort_reason " + summary.getAbortReasonValue();
@@ -208,10 +212,18 @@ public final class EventDescriptions {
     }
 
     static String describeDecision(RoundDecided decision) {
-        return decision.getSmallestSelectionKw() == 0
-                ? describeOutcome(decision.getSummary())
+        OutcomeSummary summary = decision.getSummary();
+        if (summary.getAbortReason() == AbortReason.ABORT_REASON_TARGET_NOT_MET && summary.getShortfallKw() == 0) {
+            return describeOutcome(summary);
+        }
+        String outcome = decision.getSmallestSelectionKw() == 0
+                ? describeOutcome(summary)
                 : "aborted because the smallest selection that meets its target has "
                         + decision.getSmallestSelectionKw() + " kW, above its max_kw";
+        return outcome
+                + (decision.getSearchLimited()
+                        ? "; its search ended at the step limit, so a better selection may exist"
+                        : "");
     }
 
     /** Returns a suffix for the text of a decline, which is empty if nothing more is known. */

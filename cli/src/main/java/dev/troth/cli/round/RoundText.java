@@ -36,7 +36,7 @@ public final class RoundText {
             case ROUND_STATUS_ABANDONED -> line.append(ABANDONMENT + ", target " + target);
             case ROUND_STATUS_ABORTED -> {
                 line.append(formatEnum(round.getAbortReason()));
-                if (round.getSmallestSelectionKw() > 0) {
+                if (round.getSmallestSelectionKw() > 0 && !round.getSearchLimited()) {
                     line.append(", the smallest selection that meets " + target + " has "
                             + formatPower(round.getSmallestSelectionKw()) + ", above the maximum");
                 } else if (round.getShortfallKw() > 0) {
@@ -51,6 +51,9 @@ public final class RoundText {
                 }
                 line.append("target " + target);
             }
+        }
+        if (round.getSearchLimited()) {
+            line.append("; the search ended at its step limit, so a better selection may exist");
         }
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));

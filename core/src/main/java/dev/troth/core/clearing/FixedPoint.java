@@ -15,7 +15,7 @@ import java.util.function.IntToLongFunction;
  */
 final class FixedPoint {
     // The bits of a mask of the counters that a pledge feeds.
-    private static final int TOTAL_BIT = 1;
+    static final int TOTAL_BIT = 1;
     private static final int ZONE_BIT = 2;
     private static final int PLEDGE_BIT = 4;
     static final int RESOURCE_BIT = 8;

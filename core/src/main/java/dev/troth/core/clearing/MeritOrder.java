@@ -12,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cap rule. Its results are logged and replayed, so any change to the order of trials or to the
+ * The cap rule up to rules version 4. Its results are logged and replayed, so any change to the order of trials or to the
  * counting of steps needs a new rules version.
  *
  * <p>An optimal selection is NP-hard. This rule starts from the full set, which is feasible, and lowers or removes
@@ -170,7 +170,7 @@ final class MeritOrder {
     }
 
     /** Returns the members that add to the total. Of two with the same price, the later one counts as more expensive. */
-    private static int[] sortMostExpensiveFirst(ConditionGraph graph, BitSet members) {
+    static int[] sortMostExpensiveFirst(ConditionGraph graph, BitSet members) {
         // The limits leave room for a price and an index in one long, which sorts without objects.
         return members.stream()
                 .filter(graph::addsToTotal)

@@ -55,6 +55,19 @@ public final class Solver {
         return new PackingSearch(graph, state, _ -> true).search(preferredOrder);
     }
 
+    /**
+     * Returns the cap rule of version 5. Requires a round with a cap.
+     *
+     * @param candidates a result of {@link #solve}
+     * @param groups the subsets of {@code candidates} that exceed their limits, each with the cheapest first
+     * @param packed a subset of {@code candidates} that fits {@code groups}, and whose confirmed members meet the target
+     * @param confirmed the pledges that may carry the target
+     */
+    public MeritSelection createMeritSelection(
+            BitSet candidates, List<PackingSearch.Group> groups, BitSet packed, BitSet confirmed) {
+        return new MeritSelection(graph, terms, candidates, groups, packed, confirmed);
+    }
+
     /** Returns a solver for the same pledges whose cap rule aims at {@code capKw}. */
     public Solver withCap(long capKw) {
         return new Solver(terms.toBuilder().setCapKw(capKw).build(), graph);
@@ -111,16 +124,19 @@ public final class Solver {
     }
 
     /**
-     * Chooses the pledges that take effect. Without a cap, that is all of {@code finalSet} at full kW.
+     * Chooses the pledges that take effect, by the cap rule up to version 4. Without a cap, that is all of {@code finalSet} at full kW.
      *
      * @param finalSet a result of {@link #solve}
      * @param confirmed the pledges that may carry the target; if they meet it before the selection, they do after it
      */
     public Selection select(BitSet finalSet, BitSet confirmed, Rules blockRules) {
-        long totalKw = getTotalKw(finalSet);
-        if (terms.getCapKw() == 0 || totalKw <= terms.getCapKw()) {
-            return new Selection(graph, (BitSet) finalSet.clone(), graph::getPledgedKw, totalKw);
-        }
-        return MeritOrder.select(graph, terms, finalSet, confirmed, blockRules);
+        return terms.getCapKw() == 0 || getTotalKw(finalSet) <= terms.getCapKw()
+                ? selectAll(finalSet)
+                : MeritOrder.select(graph, terms, finalSet, confirmed, blockRules);
+    }
+
+    /** Calls all of {@code finalSet}, a result of {@link #solve}, at full kW. */
+    public Selection selectAll(BitSet finalSet) {
+        return new Selection(graph, (BitSet) finalSet.clone(), graph::getPledgedKw, getTotalKw(finalSet));
     }
 }

@@ -5,12 +5,20 @@ import dev.troth.core.clearing.Selection;
 import java.util.BitSet;
 import java.util.function.Function;
 
-/** A selection, and the part of it that the cap rule calls. */
-record CappedSelection(Selector.Result selected, Selection called) {
+/**
+ * A selection, and the part of it that the cap rule calls.
+ *
+ * @param isCapSearchLimited whether the cap rule ran out of steps; version 4 does not track that
+ */
+record CappedSelection(Selector.Result selected, Selection called, boolean isCapSearchLimited) {
     /** Each costs a search and a run of the cap rule. */
     private static final int MAX_RESELECTION_COUNT = 3;
 
-    /** If a surplus pledge has excluded another pledge of its claim, this selects again with the surplus one last. */
+    CappedSelection(Selector.Result selected, Selection called) {
+        this(selected, called, false);
+    }
+
+    /** The rule of version 4: if a surplus pledge has excluded another of its claim, it selects again with that one last. */
     static CappedSelection applyCap(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
         Selections selections = round.getClosingState().getSelections();
         Function<Selector.Result, CappedSelection> capRule =

@@ -12,6 +12,8 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.closing.MeritSelector.Miss;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.OutcomeSummary;
@@ -48,7 +50,12 @@ public final class GrantOutcomes {
 
     /** The cap rule runs on {@code selected}, and keeps the target on the {@code fresh} pledges. */
     static RoundEvent finalizeRound(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
-        CappedSelection capped = CappedSelection.applyCap(round, selected, fresh, home);
+        CappedSelection capped = home.blockRules().has(Feature.MERIT_ORDER_SEARCH)
+                ? round.getClosingState()
+                        .getSelections()
+                        .createMeritSelector(Claim::getGrantedKw)
+                        .applyCap(selected, fresh, home.searchSteps())
+                : CappedSelection.applyCap(round, selected, fresh, home);
         return new GrantOutcomes(round, capped.selected().members(), Claim::getExpectedKw)
                 .buildFinalization(capped, fresh, home);
     }
@@ -59,8 +66,29 @@ public final class GrantOutcomes {
         }
         Selections selections = round.getClosingState().getSelections();
         Selector.Result attainable = selections.select(Claim::getAttainableKw, selections.getActive(), home);
-        return new GrantOutcomes(round, attainable.members(), Claim::getAttainableKw)
-                .buildAbort(attainable, reason, home);
+        if (reason != ABORT_REASON_TARGET_NOT_MET) {
+            return new GrantOutcomes(round, attainable.members(), Claim::getAttainableKw).buildAbort(reason, 0, home);
+        }
+        Miss miss = home.blockRules().has(Feature.MERIT_ORDER_SEARCH)
+                ? selections.createMeritSelector(Claim::getAttainableKw).explainMiss(attainable, home.searchSteps())
+                : explainVersion4Miss(round, attainable, home);
+        var outcomes = new GrantOutcomes(round, miss.packed(), Claim::getAttainableKw);
+        outcomes.outcome.setSearchLimited(miss.isSearchLimited());
+        outcomes.outcome.setSmallestSelectionKw(miss.smallestSelectionKw());
+        return outcomes.buildAbort(reason, miss.shortfallKw(), home);
+    }
+
+    private static Miss explainVersion4Miss(ClosingRound round, Selector.Result attainable, HomeContext home) {
+        Selections selections = round.getClosingState().getSelections();
+        BitSet members = attainable.members();
+        long shortfallKw = round.getTargetKw() - selections.getSolver().getTotalKw(members);
+        if (shortfallKw > 0) {
+            return new Miss(members, shortfallKw, 0, attainable.isSearchLimited());
+        }
+        // Only max_kw prevents a selection, so nothing that is pledged can be used.
+        long smallestKw =
+                selections.applyCap(members, members, home.blockRules()).getTotalKw();
+        return new Miss(members, round.getTargetKw(), smallestKw, attainable.isSearchLimited());
     }
 
     private RoundEvent buildFinalization(CappedSelection capped, BitSet fresh, HomeContext home) {
@@ -86,14 +114,14 @@ public final class GrantOutcomes {
                 addExcluded(index, DISPOSITION_CONDITION_UNMET, finalSet);
             }
         }
-        outcome.setSearchLimited(selected.isSearchLimited());
+        outcome.setSearchLimited(selected.isSearchLimited() || capped.isCapSearchLimited());
         outcome.addConditionInputs(called, home.peerRules());
         return outcome.build(
                 OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_FINALIZED).setCommittedKw(called.getTotalKw()),
                 home.nowMillis());
     }
 
-    private RoundEvent buildAbort(Selector.Result attainable, AbortReason reason, HomeContext home) {
+    private RoundEvent buildAbort(AbortReason reason, long shortfallKw, HomeContext home) {
         for (int index = 0; index < round.getPledges().size(); index++) {
             if (holding.get(index)) {
                 outcome.add(index, DISPOSITION_ROUND_ABORTED);
@@ -101,22 +129,12 @@ public final class GrantOutcomes {
                 addExcluded(index, DISPOSITION_ROUND_ABORTED, holding);
             }
         }
-        OutcomeSummary.Builder summary =
-                OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED).setAbortReason(reason);
-        if (reason == ABORT_REASON_TARGET_NOT_MET) {
-            summary.setShortfallKw(round.getTargetKw() - solver.getTotalKw(attainable.members()));
-            outcome.setSearchLimited(attainable.isSearchLimited());
-            if (summary.getShortfallKw() <= 0) {
-                // Only max_kw prevents a selection, so nothing that is pledged can be used.
-                BitSet members = attainable.members();
-                outcome.setSmallestSelectionKw(round.getClosingState()
-                        .getSelections()
-                        .applyCap(members, members, home.blockRules())
-                        .getTotalKw());
-                summary.setShortfallKw(round.getTargetKw());
-            }
-        }
-        return outcome.build(summary, home.nowMillis());
+        return outcome.build(
+                OutcomeSummary.newBuilder()
+                        .setStatus(ROUND_STATUS_ABORTED)
+                        .setAbortReason(reason)
+                        .setShortfallKw(shortfallKw),
+                home.nowMillis());
     }
 
     private BitSet selectStandby(Selection called, BitSet finalSet, BitSet fresh) {

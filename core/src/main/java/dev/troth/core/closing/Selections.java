@@ -3,6 +3,7 @@ package dev.troth.core.closing;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -22,7 +23,8 @@ final class Selections {
     private static final long CAP_RULE_STEPS_PER_NODE = 16;
     private static final long FAILED_CAP_RULE_STEPS = 200_000;
 
-    private record Input(LongBuffer limitsKw, BitSet carrying) {}
+    /** It has the block's rules, because a replica that restarts after their activation computes its results anew. */
+    private record Input(LongBuffer limitsKw, BitSet carrying, Rules blockRules) {}
 
     private final ClosingRound round;
     private final Claims claims;
@@ -65,13 +67,20 @@ final class Selections {
     Selector.Result select(ToLongFunction<Claim> limitKw, BitSet carrying, HomeContext home) {
         long[] limitsKw = listLimits(limitKw);
         Selector.Result result = results.computeIfAbsent(
-                new Input(LongBuffer.wrap(limitsKw), PledgeSets.intersect(carrying, active)),
-                input -> selectWithinMaximum(limitsKw, input.carrying(), home.blockRules()));
+                new Input(LongBuffer.wrap(limitsKw), PledgeSets.intersect(carrying, active), home.blockRules()),
+                input -> input.blockRules().has(Feature.MERIT_ORDER_SEARCH)
+                        ? createMeritSelector(limitKw).selectWithinMaximum(input.carrying())
+                        : selectWithinMaximum(limitsKw, input.carrying(), input.blockRules()));
         if (results.size() > MAX_CACHED_COUNT) {
             results.pollFirstEntry();
         }
         home.searchSteps().accept(result.stepCount());
         return result;
+    }
+
+    MeritSelector createMeritSelector(ToLongFunction<Claim> limitKw) {
+        long[] limitsKw = listLimits(limitKw);
+        return new MeritSelector(round.getTerms(), solver, selector, active, claimIndex -> limitsKw[claimIndex]);
     }
 
     /** Selects within the grants, and prefers every other pledge to the {@code demoted} ones. */
@@ -82,7 +91,7 @@ final class Selections {
         return result;
     }
 
-    /** Runs the cap rule. If its result exceeds {@code max_kw}, this runs it again with that as the cap. */
+    /** Runs the cap rule of version 4. If its result exceeds {@code max_kw}, this runs it again with that as the cap. */
     Selection applyCap(BitSet members, BitSet carrying, Rules blockRules) {
         Selection called = solver.select(members, carrying, blockRules);
         long maxKw = round.getTerms().getMaxKw();

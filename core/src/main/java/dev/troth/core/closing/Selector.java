@@ -1,6 +1,7 @@
 package dev.troth.core.closing;
 
 import dev.troth.core.clearing.PackingSearch;
+import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,8 +61,13 @@ public final class Selector {
      * @param carrying the pledges that may count toward the target
      */
     public Result select(BitSet active, IntToLongFunction limitKwByClaim, BitSet carrying) {
+        return selectSuperset(active, limitKwByClaim, carrying, new BitSet(0));
+    }
+
+    /** As {@link #select}, but the result contains {@code required}, whose conditions must hold and whose claims must fit. */
+    Result selectSuperset(BitSet active, IntToLongFunction limitKwByClaim, BitSet carrying, BitSet required) {
         BitSet members = solveFitting(active, limitKwByClaim);
-        int[] contested = listContested(members, limitKwByClaim);
+        int[] contested = listContested(members, limitKwByClaim, required);
         if (contested.length == 0) {
             return new Result(members, meetsTarget(members, carrying), false, solver.getSize());
         }
@@ -75,9 +81,28 @@ public final class Selector {
         PackingSearch.Result found =
                 solver.findPacking(members, carrying, targetKw, groupByClaim(contested, limitKwByClaim), contested);
         long stepCount = 4 * solver.getSize() + found.stepCount();
-        return found.members() == null
-                ? new Result(firstLeaf, meetsTarget, found.isLimited(), stepCount)
-                : new Result(found.members(), true, false, stepCount);
+        if (found.members() == null) {
+            return new Result(firstLeaf, meetsTarget, found.isLimited(), stepCount);
+        }
+        // A search that has used up the steps for the preferred order continues in another.
+        return PledgeSets.subtract(required, found.members()).isEmpty()
+                ? new Result(found.members(), true, false, stepCount)
+                : new Result(firstLeaf, meetsTarget, true, stepCount);
+    }
+
+    /** Adds to {@code required} each pledge of {@link #solveFitting} that still fits, whether or not its condition then holds. */
+    BitSet packBeside(BitSet active, IntToLongFunction limitKwByClaim, BitSet required) {
+        BitSet members = solveFitting(active, limitKwByClaim);
+        return keepWhileFitting(members, listContested(members, limitKwByClaim, required), limitKwByClaim);
+    }
+
+    /** Returns the claims whose {@code members} exceed their limit, each with the cheapest pledge first. */
+    List<PackingSearch.Group> listContestedGroups(BitSet members, IntToLongFunction limitKwByClaim) {
+        return groupByClaim(listContested(members, limitKwByClaim, new BitSet(0)), limitKwByClaim);
+    }
+
+    Selector withTarget(long newTargetKw) {
+        return new Selector(solver, newTargetKw, claimCount, claimIndexByPledge, priceByPledge);
     }
 
     private BitSet keepWhileFitting(BitSet members, int[] contested, IntToLongFunction limitKwByClaim) {
@@ -141,8 +166,8 @@ public final class Selector {
         return solver.getTotalKw(carried.equals(solved) ? carried : solver.solve(carried)) >= targetKw;
     }
 
-    /** Returns the members whose claim exceeds its limit, by price and index. */
-    private int[] listContested(BitSet members, IntToLongFunction limitKwByClaim) {
+    /** Returns the members whose claim exceeds its limit: the {@code required} ones, then by price and index. */
+    private int[] listContested(BitSet members, IntToLongFunction limitKwByClaim, BitSet required) {
         if (claimCount == 0) {
             return new int[0];
         }
@@ -153,7 +178,8 @@ public final class Selector {
                     int claimIndex = getClaimIndex(index);
                     return claimIndex != NO_CLAIM && totalsKw[claimIndex] > limitKwByClaim.applyAsLong(claimIndex);
                 })
-                .mapToObj(index -> new PricedPledge(index, priceByPledge.applyAsLong(index)))
+                .mapToObj(index -> new PricedPledge(
+                        index, required.get(index) ? Long.MIN_VALUE : priceByPledge.applyAsLong(index)))
                 .sorted(Comparator.comparingLong(PricedPledge::price).thenComparingInt(PricedPledge::index))
                 .mapToInt(PricedPledge::index)
                 .toArray();

@@ -78,6 +78,10 @@ function renderStandbyTile(round) {
 }
 
 function renderAbortedTile(round) {
+  if (round.search_limited) {
+    const cause = 'The search for a selection ended at its step limit, although one may exist';
+    return renderTile('committed', 'Committed', formatPower(round.committed_kw), span({ class: 'critical' }, cause));
+  }
   if (round.smallest_selection_kw) {
     const cause = `The smallest selection that meets the target, ${formatPower(round.smallest_selection_kw)}, exceeds the maximum`;
     return renderTile('committed', 'Committed', formatPower(round.committed_kw), span({ class: 'critical' }, cause));
