@@ -35,6 +35,9 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
     /** Words for a sum that are also names of sites. */
     private static final Pattern AMBIGUOUS_SUM_NAME = Pattern.compile("somm[ae]|s[ou]ma|all|overall|total[km]w");
 
+    /** What exports and people write for an empty cell. Each is also a valid name. */
+    private static final Pattern PLACEHOLDER = Pattern.compile("(?i)[._-]+|null|none|nan|n\\.a\\.?");
+
     private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
     private static final String SECOND_HEADER_ERROR =
             "is a header with other columns or another unit than the first; import each table separately";
@@ -250,12 +253,16 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                     throw new IllegalArgumentException("agent " + InputErrors.quote(agent)
                             + " has a space; write one name without spaces, or separate several with ';'");
                 }
-                requireName("agent", agent);
+                requireOptionalName("agent", agent);
             }
             return agents;
         }
 
         private static @Nullable String requireOptionalName(String column, @Nullable String cell) {
+            if (cell != null && PLACEHOLDER.matcher(cell).matches()) {
+                throw new IllegalArgumentException(
+                        column + " '" + cell + "' may stand for no value; leave the cell empty, or write a name");
+            }
             return cell == null || cell.isEmpty() ? cell : requireName(column, cell);
         }
 

@@ -79,6 +79,13 @@ class ResourceSheetTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"NULL,,", ",null,", ",,None", "-,,", ",NaN,", ",,a;--", "n.a.,,"})
+    void refusesAPlaceholderForAnEmptyCell(String cells) {
+        assertThatThrownBy(() -> parse("name,capacity_kw,zone,product,agents\na,1," + cells, null))
+                .hasMessageContaining("may stand for no value");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"windows-1252", "UTF-16", "UTF-16LE"})
     void namesTheEncodingWhenItMakesARowInvalid(String charset, @TempDir Path directory) throws IOException {
         Path file = directory.resolve("fleet.csv");
