@@ -259,6 +259,15 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(ApiError, "^INVALID_STATE"):
             self.admin.put_resource(self.name, *update)
 
+    def test_lifts_no_limit_of_an_agent_by_accident(self) -> None:
+        self.agent.put_resource(self.name, *self.agent.prepare_resource_update(self.name, {"capacity_kw": 5}))
+        period = {"start": "2099-01-01T00:00:00Z", "end": "2099-01-02T00:00:00Z"}
+        for changes in ({"agents": [self.name]}, {"energy_budgets": [{"period": period, "energy_kwh": 1}]}):
+            with self.assertRaisesRegex(ValueError, "would also lift its agent's capacity_kw"):
+                self.admin.prepare_resource_update(self.name, changes)
+        update = self.admin.prepare_resource_update(self.name, {"capacity_kw": 6})
+        self.assertEqual(self.admin.put_resource(self.name, *update)["capacity_kw"], 6)
+
     def test_sends_no_pledge_to_home_that_federation_file_lacks(self) -> None:
         round_id = self.open_round()
         document = json.loads(Path(self.federation_file).read_bytes())

@@ -102,7 +102,8 @@ class Client:
     def prepare_resource_update(self, name: str, changes: ResourceTerms) -> tuple[ResourceTerms, int]:
         """Returns the resource's current terms with `changes` applied, and its version, to pass to `put_resource`.
 
-        An admin's changes apply to the ceiling, and an agent's to the terms in force.
+        An admin's changes apply to the ceiling, and an agent's to the terms in force. Raises ValueError if an admin's
+        put would also lift an agent's limit that it does not change.
         """
         resource = self.get_resource(name)
         current: ResourceTerms = resource
@@ -110,7 +111,9 @@ class Client:
             status = self.get_status()
             current = resource["ceiling"] if status["caller"]["role"] == "ADMIN" else resource
         terms = {key: value for key, value in current.items() if key in ResourceTerms.__annotations__}
-        return cast(ResourceTerms, {**terms, **changes}), resource["version"]
+        edited = {**terms, **changes}
+        _require_agent_limits_kept(resource, terms, edited)
+        return cast(ResourceTerms, edited), resource["version"]
 
     def get_status(self) -> dict[str, Any]:
         """Returns the status of one replica, and the token's `caller`."""
@@ -350,3 +353,21 @@ def _build_target(*segments: str, **query: str) -> str:
     path = "/v1/" + "/".join(quote(segment, safe=":") for segment in segments)
     encoded_query = urlencode({name: value for name, value in query.items() if value})
     return f"{path}?{encoded_query}" if encoded_query else path
+
+
+def _require_agent_limits_kept(resource: Resource, editable: dict[str, Any], edited: dict[str, Any]) -> None:
+    """An admin's put replaces all limits of the agent, unless it changes only other terms."""
+    limit_names = ("capacity_kw", "schedule", "energy_budgets")
+    changed_names = {name for name in edited if (edited[name] or None) != (editable.get(name) or None)}
+    if changed_names and changed_names.isdisjoint(limit_names):
+        return
+    lifted_names = [
+        name
+        for name in limit_names
+        if name not in changed_names and (editable.get(name) or None) != (resource.get(name) or None)
+    ]
+    if lifted_names:
+        raise ValueError(
+            f"this update of {resource['id']} would also lift its agent's {' and '.join(lifted_names)};"
+            " to lift that, pass the whole terms to put_resource"
+        )

@@ -1,13 +1,18 @@
 package dev.troth.cli;
 
 import static dev.troth.cli.CommandRunner.runExactly;
+import static dev.troth.client.TrothClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.cli.CommandRunner.Result;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -16,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -189,6 +195,30 @@ class ControlRoomCommandTest {
         commands.succeed(command);
 
         assertThat(preview).isEqualTo(commands.succeed("resource show org-02:" + name));
+    }
+
+    @Test
+    void liftsNoLimitOfAnAgentThroughTheSdk(@TempDir Path directory) throws IOException {
+        commands.succeed("resource put org-02:derated --capacity 40MW --zone north --agent derated");
+        Path tokenFile = Files.writeString(
+                directory.resolve("token"), commands.succeed("token create org-02:derated --role agent"));
+        commands.succeed("resource put org-02:derated --step +1h/1h=0MW --token-file " + tokenFile);
+
+        try (TrothClient admin = TrothClient.newBuilder()
+                .setFederation(cluster.getFederation())
+                .setOrganization("org-02")
+                .setToken(cluster.getOrganization("org-02").adminToken())
+                .build()) {
+            for (Consumer<ResourceTerms.Builder> change : List.<Consumer<ResourceTerms.Builder>>of(
+                    terms -> terms.setZone("north"), terms -> terms.setCapacityKw(50_000))) {
+                assertThatThrownBy(() -> await(admin.prepareResourceUpdate("derated", change)))
+                        .hasMessageContaining("would also lift its agent's schedule");
+            }
+            Resource moved = await(admin.prepareResourceUpdate("derated", terms -> terms.setZone("south"))
+                    .thenCompose(admin::putResource));
+
+            assertThat(moved.getTerms().getScheduleList()).hasSize(1);
+        }
     }
 
     /** Commits the resources and pledges NAME-a and NAME-b, of 1 MW each, to a target of 2 MW. */

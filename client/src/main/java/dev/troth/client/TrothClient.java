@@ -147,19 +147,26 @@ public final class TrothClient implements AutoCloseable {
     /**
      * Reads a resource, and returns the request that applies {@code change} to the terms of that version. Pass it to
      * {@link #putResource}, again if the result is unknown. A resource that does not exist has empty terms and version 0.
+     * Fails with {@link IllegalArgumentException} if an admin's put would also lift an agent's limit that it does not change.
      */
     public CompletableFuture<PutResourceRequest> prepareResourceUpdate(
             String name, Consumer<ResourceTerms.Builder> change) {
+        return getResourceOrEmpty(name)
+                .thenCompose(current -> fetchEditableTerms(current).thenApply(terms -> {
+                    var request = PutResourceRequest.newBuilder().setName(name).setIfVersion(current.getVersion());
+                    change.accept(request.setTerms(terms).getTermsBuilder());
+                    AgentLimits.requireKept(current, terms, request.getTerms());
+                    return request.build();
+                }));
+    }
+
+    /** Returns empty terms and version 0 for a resource that does not exist. */
+    public CompletableFuture<Resource> getResourceOrEmpty(String name) {
         return getResource(GetResourceRequest.newBuilder().setName(name).build())
                 .exceptionallyCompose(
                         failure -> CallErrors.extractError(failure).getCode() == ErrorCode.ERROR_CODE_NOT_FOUND
                                 ? CompletableFuture.completedFuture(Resource.getDefaultInstance())
-                                : CompletableFuture.failedFuture(failure))
-                .thenCompose(current -> fetchEditableTerms(current).thenApply(terms -> {
-                    var request = PutResourceRequest.newBuilder().setName(name).setIfVersion(current.getVersion());
-                    change.accept(request.setTerms(terms).getTermsBuilder());
-                    return request.build();
-                }));
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Returns the terms that this token's put replaces: the ceiling for an admin, and those in force for an agent. */

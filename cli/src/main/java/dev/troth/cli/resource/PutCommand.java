@@ -11,7 +11,6 @@ import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
 import dev.troth.core.validation.Defaults;
-import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
@@ -93,36 +92,30 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
     @Override
     protected int execute(TrothClient client) {
         String name = resolveOwnName(resource);
-        var previousTerms = ResourceTerms.newBuilder();
-        PutResourceRequest request = await(client.prepareResourceUpdate(name, terms -> {
-            previousTerms.mergeFrom(terms.build());
-            applyOptions(terms);
-        }));
+        Resource current = await(client.getResourceOrEmpty(name));
+        ResourceTerms previousTerms = await(client.fetchEditableTerms(current));
+        ResourceTerms.Builder editedTerms = previousTerms.toBuilder();
+        applyOptions(editedTerms);
         if (previousTerms.getProduct().isEmpty() && capacityKw == null) {
             throw InputErrors.create(
                     "resource " + resolveId(resource) + " does not exist; give --capacity to create it");
         }
-        long version = expectedVersion != null ? expectedVersion : request.getIfVersion();
-        boolean isUnchanged = Defaults.apply(request.getTerms()).equals(previousTerms.build());
-        if (version != 0 && version == request.getIfVersion()) {
-            Resource current = await(client.getResource(
-                    GetResourceRequest.newBuilder().setName(name).build()));
-            if (isUnchanged && listGivenLimits().isEmpty()) {
+        long version = expectedVersion != null ? expectedVersion : current.getVersion();
+        ResourceTerms resolvedTerms = Defaults.apply(editedTerms.build());
+        if (version != 0 && version == current.getVersion()) {
+            if (resolvedTerms.equals(previousTerms) && listGivenLimits().isEmpty()) {
                 // An admin who puts the ceiling again lifts the limits that an agent has lowered.
                 return printResource(current);
             }
-            if (current.getVersion() == version) {
-                LimitKind.requireOthersKept(listGivenLimits(), previousTerms.build(), current.getTerms());
-                LimitKind.requireGivenApplied(
-                        listGivenLimits(),
-                        previousTerms.build(),
-                        Defaults.apply(request.getTerms()),
-                        current.getTerms());
-            }
+            LimitKind.requireOthersKept(listGivenLimits(), previousTerms, current.getTerms());
+            LimitKind.requireGivenApplied(listGivenLimits(), previousTerms, resolvedTerms, current.getTerms());
         }
         try {
-            return printResource(await(
-                    client.putResource(request.toBuilder().setIfVersion(version).build())));
+            return printResource(await(client.putResource(PutResourceRequest.newBuilder()
+                    .setName(name)
+                    .setTerms(editedTerms)
+                    .setIfVersion(version)
+                    .build())));
         } catch (UnknownResultException e) {
             getErr().println("troth: " + Text.formatUnknownResult(e));
             getErr().println("troth: repeat the command with --if-version=" + version

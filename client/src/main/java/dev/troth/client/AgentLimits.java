@@ -1,0 +1,37 @@
+package dev.troth.client;
+
+import dev.troth.proto.Resource;
+import dev.troth.proto.ResourceTerms;
+import java.util.List;
+import java.util.function.Function;
+
+/** The terms that an agent can lower. An admin's put replaces all of them, unless it changes only other terms. */
+final class AgentLimits {
+    private record Limit(String name, Function<ResourceTerms, Object> getValue) {
+        boolean isEqual(ResourceTerms first, ResourceTerms second) {
+            return getValue.apply(first).equals(getValue.apply(second));
+        }
+    }
+
+    private static final List<Limit> LIMITS = List.of(
+            new Limit("capacity_kw", ResourceTerms::getCapacityKw),
+            new Limit("schedule", ResourceTerms::getScheduleList),
+            new Limit("energy_budgets", ResourceTerms::getEnergyBudgetsList));
+
+    private AgentLimits() {}
+
+    /** Throws if a put of {@code edited} would replace a limit in force that the edit of {@code editable} has not changed. */
+    static void requireKept(Resource resource, ResourceTerms editable, ResourceTerms edited) {
+        if (!edited.equals(editable) && LIMITS.stream().allMatch(limit -> limit.isEqual(edited, editable))) {
+            return;
+        }
+        List<String> liftedNames = LIMITS.stream()
+                .filter(limit -> limit.isEqual(edited, editable) && !limit.isEqual(edited, resource.getTerms()))
+                .map(Limit::name)
+                .toList();
+        if (!liftedNames.isEmpty()) {
+            throw new IllegalArgumentException("this update of " + resource.getId() + " would also lift its agent's "
+                    + String.join(" and ", liftedNames) + "; to lift that, pass the whole terms to putResource");
+        }
+    }
+}

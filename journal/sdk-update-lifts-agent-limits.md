@@ -1,0 +1,20 @@
+# An admin's update through an SDK lifts an agent's limits
+
+**Found by** a model that tested the clients on real processes.
+
+**Symptom.** An agent had lowered its battery from 40 MW to 10 MW, with a step of 0 MW for an outage. An admin's script set the zone that it already had, or added an energy budget.
+Both limits were gone, and a 40 MW pledge inside the outage was accepted. Both SDKs did this, in 4 of 4 cases.
+
+**Cause.** An admin's put replaces all of an agent's limits, unless it changes only the product, the zone or the agents. The [earlier fix](admin-put-lifts-limits.md) guarded only the `troth` command.
+
+**Fix.** `prepareResourceUpdate` and `prepare_resource_update` refuse an update that would lift a limit which it does not change, and name that limit. A put of whole terms still lifts them.
+`troth resource put` no longer goes through that method, because its options state which limits the user means. It now reads the resource once, in place of twice.
+
+| Option | Why not |
+| --- | --- |
+| Let the server keep each limit that a put does not change | Putting the ceiling again is the documented way to lift the limits. An agent's step can also exceed a capacity that the admin lowers |
+| Return a request that changes nothing | There is none: a put at the current version lifts the limits, and one at an older version can be refused |
+
+**Cost.** A provisioning script that repeats an admin's terms gets an exception while an agent has lowered the resource. It must catch that, or compare the terms first.
+
+**Tests.** `ControlRoomCommandTest.liftsNoLimitOfAnAgentThroughTheSdk` and Python's `test_lifts_no_limit_of_an_agent_by_accident`.
