@@ -11,6 +11,8 @@ public record ReplicaAddress(String host, int apiPort) {
         if (apiPort < 1 || apiPort > MAX_API_PORT) {
             throw new DeploymentException("port=" + apiPort + " must be from 1 to " + MAX_API_PORT);
         }
+        // TLS forbids a trailing dot in a server name, so no client could connect to such a host.
+        host = host.replaceFirst("\\.$", "");
         if (!host.matches("[A-Za-z0-9.-]+")) {
             throw new DeploymentException("host=" + host + " must be a DNS name or an IPv4 address");
         }
