@@ -150,7 +150,7 @@ public final class ApiServer implements AutoCloseable {
         return new IllegalStateException("cannot serve api_listen_address=" + listenAddress + ": " + cause, cause);
     }
 
-    private static HttpServerOptions createOptions(TlsIdentity identity) {
+    static HttpServerOptions createOptions(TlsIdentity identity) {
         return new HttpServerOptions()
                 .setSsl(true)
                 .setUseAlpn(true)
