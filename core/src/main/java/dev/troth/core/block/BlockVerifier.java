@@ -59,7 +59,7 @@ final class BlockVerifier {
             inbox = new Inbox(initial.getInboxState());
             lastRules = initial.getRules();
             if (block.getGenesis().hasAdminToken()) {
-                tokens.registerToken(block.getGenesis().getAdminToken());
+                tokens.registerToken(block.getGenesis().getAdminToken(), /* hasSecretRow= */ false);
             }
         }
         if (block.getRulesVersion() != rules.getVersion() || !rules.includes(lastRules)) {
@@ -89,7 +89,7 @@ final class BlockVerifier {
             return;
         }
         if (!command.hasAddOrganization()) {
-            tokens.applyCommand(caller, command, lastTimeMillis);
+            tokens.applyCommand(caller, command, lastTimeMillis, lastRules);
         } else if (!lastRules.has(Feature.AUTHENTICATED_ADMISSIONS)
                 || tokens.checkCaller(caller, lastTimeMillis) == null) {
             current.addOrganization(command.getAddOrganization());

@@ -18,6 +18,7 @@ import dev.troth.proto.OrganizationRow;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.TokenRow;
+import dev.troth.proto.TokenSecretRow;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +58,7 @@ final class OrganizationActor extends Actor {
     void applyEvent(OrganizationEvent event) {
         switch (event.getKindCase()) {
             case GENESIS -> applyGenesis(event.getGenesis());
-            case TOKEN_REGISTERED -> registerToken(event.getTokenRegistered());
+            case TOKEN_REGISTERED -> registerToken(event.getTokenRegistered(), event.getHasSecretRow());
             case TOKEN_REVOKED -> {
                 tokens.revokeToken(event.getTokenRevoked().getName());
                 markTokenChanged(event.getTokenRevoked().getName());
@@ -118,7 +119,14 @@ final class OrganizationActor extends Actor {
         changedTokens = new LinkedHashMap<>();
         sources.add(output -> {
             output.accept(Table.ORGANIZATION.encodeRow(builder.setLog(log).build(), ""));
-            tokenRows.forEach((name, token) -> output.accept(Table.TOKEN.encodeRow(token, name)));
+            tokenRows.forEach((name, token) -> {
+                output.accept(Table.TOKEN.encodeRow(token, name));
+                if (token.getHasSecretRow()) {
+                    output.accept(Table.TOKEN_SECRET.encodeRow(
+                            TokenSecretRow.newBuilder().setName(name).build(),
+                            Hashes.toHex(token.getRegistration().getSecretHash())));
+                }
+            });
         });
     }
 
@@ -145,7 +153,7 @@ final class OrganizationActor extends Actor {
             }
         }
         if (genesis.hasAdminToken()) {
-            registerToken(genesis.getAdminToken());
+            registerToken(genesis.getAdminToken(), /* hasSecretRow= */ false);
         }
     }
 
@@ -154,8 +162,8 @@ final class OrganizationActor extends Actor {
         organizationIds = List.copyOf(digestByOrganizationId.keySet());
     }
 
-    private void registerToken(RegisterToken registration) {
-        tokens.registerToken(registration);
+    private void registerToken(RegisterToken registration, boolean hasSecretRow) {
+        tokens.registerToken(registration, hasSecretRow);
         markTokenChanged(registration.getHolder().getTokenName());
     }
 

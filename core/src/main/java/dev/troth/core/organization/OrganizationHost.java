@@ -73,7 +73,10 @@ public final class OrganizationHost {
         }
         String name = registration.getHolder().getTokenName();
         if (actor.getTokens().findToken(name) == null) {
-            recordEvent(OrganizationEvent.newBuilder().setCaller(caller).setTokenRegistered(registration));
+            recordEvent(OrganizationEvent.newBuilder()
+                    .setCaller(caller)
+                    .setTokenRegistered(registration)
+                    .setHasSecretRow(log.getRules().has(Feature.TOKEN_SECRET_ROWS)));
         }
         return describeToken(name);
     }

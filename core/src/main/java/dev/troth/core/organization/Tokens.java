@@ -7,9 +7,9 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 import static dev.troth.proto.Role.ROLE_ADMIN;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.actor.Refusals;
-import dev.troth.core.state.Table;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -19,11 +19,7 @@ import dev.troth.proto.Token;
 import dev.troth.proto.TokenRow;
 import dev.troth.protocol.ApiErrors;
 import java.time.Instant;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * it admits organizations ahead of the fold.
  */
 public final class Tokens {
-    private final Map<String, TokenRow> tokensByName = new TreeMap<>();
-    private final Set<ByteString> secretHashes = new HashSet<>();
+    private final TokenRows rows;
+    private int permanentAdminCount;
 
     public Tokens(StateReader store) {
-        Table.TOKEN.scanRows(store, TokenRow.parser(), this::putToken);
+        rows = new TokenRows(store, row -> permanentAdminCount += isPermanentAdmin(row) ? 1 : 0);
     }
 
     public static boolean isExpired(long expiresAtMillis, long timeMillis) {
@@ -73,12 +69,12 @@ public final class Tokens {
     }
 
     /** Makes the change that the fold makes for a valid command. */
-    public void applyCommand(Caller caller, Command command, long timeMillis) {
+    public void applyCommand(Caller caller, Command command, long timeMillis, Rules rules) {
         if (checkCaller(caller, timeMillis) != null) {
             return;
         }
         if (command.hasRegisterToken() && checkRegistration(caller, command.getRegisterToken(), timeMillis) == null) {
-            registerToken(command.getRegisterToken());
+            registerToken(command.getRegisterToken(), rules.has(Feature.TOKEN_SECRET_ROWS));
         } else if (command.hasRevokeToken()
                 && checkRevocation(caller, command.getRevokeToken().getName()) == null) {
             revokeToken(command.getRevokeToken().getName());
@@ -86,19 +82,26 @@ public final class Tokens {
     }
 
     /** Changes nothing if the name exists. */
-    public void registerToken(RegisterToken registration) {
+    public void registerToken(RegisterToken registration, boolean hasSecretRow) {
         if (findToken(registration.getHolder().getTokenName()) == null) {
-            putToken(TokenRow.newBuilder().setRegistration(registration).build());
+            TokenRow token = TokenRow.newBuilder()
+                    .setRegistration(registration)
+                    .setHasSecretRow(hasSecretRow)
+                    .build();
+            permanentAdminCount += isPermanentAdmin(token) ? 1 : 0;
+            rows.putRow(token);
         }
     }
 
     void revokeToken(String name) {
-        putToken(getToken(name).toBuilder().setRevoked(true).build());
+        TokenRow token = getToken(name);
+        permanentAdminCount -= isPermanentAdmin(token) ? 1 : 0;
+        rows.putRow(token.toBuilder().setRevoked(true).build());
     }
 
     @Nullable
     TokenRow findToken(String name) {
-        return tokensByName.get(name);
+        return rows.findRow(name);
     }
 
     TokenRow getToken(String name) {
@@ -127,10 +130,12 @@ public final class Tokens {
                     "expires_at=" + Instant.ofEpochMilli(registration.getExpiresAtMillis())
                             + " must be after the current time, " + Instant.ofEpochMilli(timeMillis));
         }
-        return secretHashes.contains(registration.getSecretHash())
-                ? ApiErrors.create(
-                        ERROR_CODE_ID_CONFLICT, "secret of token name=" + name + " was already used for another token")
-                : null;
+        return rows.containsSecret(registration.getSecretHash()) ? createReusedSecretError(name) : null;
+    }
+
+    public static ApiError createReusedSecretError(String name) {
+        return ApiErrors.create(
+                ERROR_CODE_ID_CONFLICT, "secret of token name=" + name + " was already used for another token");
     }
 
     /** Returns why the revocation is refused, or null if it is allowed or a repeat. */
@@ -151,20 +156,11 @@ public final class Tokens {
                     ERROR_CODE_INVALID_STATE,
                     "token name=" + name + " is an admin token without expires_at; revoke it with another such token");
         }
-        return isPermanentAdmin(token)
-                        && tokensByName.values().stream()
-                                        .filter(Tokens::isPermanentAdmin)
-                                        .count()
-                                == 1
+        return isPermanentAdmin(token) && permanentAdminCount == 1
                 ? ApiErrors.create(
                         ERROR_CODE_INVALID_STATE,
                         "token name=" + name + " is the last admin token; create another first")
                 : null;
-    }
-
-    private void putToken(TokenRow token) {
-        tokensByName.put(token.getRegistration().getHolder().getTokenName(), token);
-        secretHashes.add(token.getRegistration().getSecretHash());
     }
 
     private static boolean isPermanentAdmin(TokenRow token) {

@@ -16,8 +16,12 @@ public sealed interface CommandResult {
     /** For opening and cancelling. The view lists no pledges. */
     record OfRound(RoundView round) implements CommandResult {}
 
-    /** The two lists are the command's changes to the resource's {@code agents}. */
-    record OfResource(Resource resource, List<String> addedAgents, List<String> removedAgents)
+    /**
+     * The two lists are the command's changes to the resource's {@code agents}.
+     *
+     * @param reservedUntilMillis the last end of the resource's reservations, declined ones too; 0 without one, or without {@code removedAgents}
+     */
+    record OfResource(Resource resource, List<String> addedAgents, List<String> removedAgents, long reservedUntilMillis)
             implements CommandResult {}
 
     record OfToken(Token token) implements CommandResult {}

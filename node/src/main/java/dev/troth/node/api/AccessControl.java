@@ -30,6 +30,7 @@ final class AccessControl {
     private final AdmissionControl admission;
     private final AdmissionControl polls;
     private final TokenLease lease;
+    private final OrganizationTime time;
 
     /** The open streams and long polls, each keyed by the callback that ends it with an error. */
     private final Map<Consumer<ApiError>, Caller> openCalls = new LinkedHashMap<>();
@@ -38,6 +39,7 @@ final class AccessControl {
         this.replica = replica;
         this.tokens = tokens;
         this.lease = lease;
+        time = new OrganizationTime(replica);
         admission = memory.getRequestPool();
         polls = memory.getPollPool();
     }
@@ -45,7 +47,7 @@ final class AccessControl {
     /** A token that another replica just created may be missing here, so a miss catches up before it refuses. */
     CompletableFuture<Caller> authenticate(String secret) {
         ByteString hash = TokenTable.hashSecret(secret);
-        return Futures.call(() -> tokens.find(hash) != null
+        return Futures.call(() -> tokens.findResident(hash) != null
                 ? CompletableFuture.completedFuture(getCaller(hash))
                 : admission.run(
                         UNKNOWN_TOKEN,
@@ -102,7 +104,7 @@ final class AccessControl {
         return response.handle((_, failure) -> lease.isValid() || isIndependentOfState(failure))
                 .thenCompose(mayRespond -> mayRespond ? CompletableFuture.allOf() : lease.renewLease())
                 .thenCompose(_ -> {
-                    requireValidToken(caller);
+                    requireUnexpiredToken(caller);
                     return response;
                 });
     }
@@ -150,7 +152,7 @@ final class AccessControl {
      * refused.
      */
     void openStream(Caller caller, Permission permission, long costBytes, ResponseStream<?> stream) {
-        requireValidToken(caller);
+        requireUnexpiredToken(caller);
         permission.require(caller);
         admission.acquire(caller.getTokenName(), costBytes);
         Futures.runFinally(stream.getClosed(), () -> admission.release(caller.getTokenName(), costBytes));
@@ -185,11 +187,19 @@ final class AccessControl {
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "replica " + status.getReplicaId() + " is not ready: " + status.getWaitReason());
         }
-        requireValidToken(caller);
+        requireUnexpiredToken(caller);
     }
 
+    /** Suffices for a command, whose block checks the expiry again. */
     private void requireValidToken(Caller caller) {
-        ApiError error = checkToken(tokens.findByName(caller.getTokenName()));
+        throwIfRefused(checkToken(tokens.findByName(caller.getTokenName())));
+    }
+
+    private void requireUnexpiredToken(Caller caller) {
+        throwIfRefused(checkTokenAndTime(caller));
+    }
+
+    private static void throwIfRefused(@Nullable ApiError error) {
         if (error != null) {
             throw new ApiException(error);
         }
@@ -205,7 +215,7 @@ final class AccessControl {
     }
 
     private void endIfUnauthenticated(Consumer<ApiError> endCall, Caller caller) {
-        ApiError error = checkToken(tokens.findByName(caller.getTokenName()));
+        ApiError error = checkTokenAndTime(caller);
         if (error != null) {
             endCall.accept(error);
         }
@@ -239,15 +249,20 @@ final class AccessControl {
     }
 
     private Caller toCaller(Token token) {
-        ApiError error = checkToken(token);
-        if (error != null) {
-            throw new ApiException(error);
-        }
+        throwIfRefused(checkToken(token));
         return Caller.newBuilder()
                 .setTokenName(token.getName())
                 .setRole(token.getRole())
                 .setSubject(token.getSubject())
                 .build();
+    }
+
+    /** As {@link #checkToken}, and refuses a token with an expiry while the organization's time is unknown. */
+    private @Nullable ApiError checkTokenAndTime(Caller caller) {
+        Token token = tokens.findByName(caller.getTokenName());
+        boolean isUndecided = token != null && token.getExpiresAtMillis() != 0 && !time.isKnown();
+        ApiError error = checkToken(token);
+        return error == null && isUndecided ? time.createUnknownError() : error;
     }
 
     /** Expiry follows the group's clock, so neither this replica's clock nor an idle log extends a token. */
@@ -262,7 +277,8 @@ final class AccessControl {
     }
 
     /** Reads the clock, which takes a lock, only for a token that can expire. */
-    boolean isExpired(Token token) {
-        return token.getExpiresAtMillis() != 0 && Tokens.isExpired(token.getExpiresAtMillis(), replica.getTimeMillis());
+    private boolean isExpired(Token token) {
+        return token.getExpiresAtMillis() != 0
+                && Tokens.isExpired(token.getExpiresAtMillis(), time.getLowerBoundMillis());
     }
 }

@@ -2,6 +2,7 @@ package dev.troth.node.api;
 
 import static dev.troth.node.api.RequestCosts.REQUEST_COST;
 
+import dev.troth.core.organization.Tokens;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
@@ -20,12 +21,14 @@ import dev.troth.proto.ListTokensRequest;
 import dev.troth.proto.ListTokensResponse;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Reachability;
+import dev.troth.proto.RegisterToken;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.TokenSecrets;
 import dev.troth.protocol.json.InputErrors;
 import java.time.Duration;
@@ -37,6 +40,8 @@ import java.util.function.Supplier;
 /** The admin's commands: tokens, keys, membership and recovery. Thread-safe. */
 final class Administration {
     private static final Duration MAX_SIGNATURE_AGE = Duration.ofMinutes(5);
+    /** Tokens have a share of the heap of their own, so that rounds which fill the rest cannot prevent a rotation. */
+    private static final int TOKEN_HEAP_DIVISOR = 8;
 
     private final Environment environment;
     private final ReplicaService replica;
@@ -44,6 +49,7 @@ final class Administration {
     private final TokenTable tokens;
     private final AccessControl access;
     private final CommandRunner commands;
+    private final long maxLiveTokenCount;
 
     Administration(
             Environment environment,
@@ -52,6 +58,7 @@ final class Administration {
             TokenTable tokens,
             AccessControl access,
             CommandRunner commands) {
+        maxLiveTokenCount = environment.getMaxHeapBytes() / TOKEN_HEAP_DIVISOR / TokenTable.TOKEN_BYTES;
         this.environment = environment;
         this.replica = replica;
         this.signingKeys = signingKeys;
@@ -74,6 +81,8 @@ final class Administration {
 
     /** Earlier rules would ignore {@code expires_at}, and register a token that never expires. */
     private CompletableFuture<CommandResult> submitRegistration(Caller caller, Command command) {
+        requireExpiryWithinCallers(caller, command.getRegisterToken().getExpiresAtMillis());
+        requireAdmissible(command.getRegisterToken());
         if (command.getRegisterToken().getExpiresAtMillis() == 0) {
             return commands.submit(caller, command);
         }
@@ -89,15 +98,49 @@ final class Administration {
         });
     }
 
+    /** A token's expiry never changes, so this check needs no block. */
+    private void requireExpiryWithinCallers(Caller caller, long expiresAtMillis) {
+        Token creator = tokens.findByName(caller.getTokenName());
+        long limitMillis = creator == null ? 0 : creator.getExpiresAtMillis();
+        if (limitMillis != 0 && (expiresAtMillis == 0 || expiresAtMillis > limitMillis)) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                    "token " + caller.getTokenName() + " expires at " + Instant.ofEpochMilli(limitMillis)
+                            + ", so a token that it creates needs an expires_at that is no later");
+        }
+    }
+
+    /** A request for an existing name adds nothing, and its block answers it. */
+    private void requireAdmissible(RegisterToken registration) {
+        String name = registration.getHolder().getTokenName();
+        if (tokens.findByName(name) != null) {
+            return;
+        }
+        // The block refuses this too, but may have to scan all tokens for it.
+        Token owner = tokens.find(registration.getSecretHash());
+        if (owner != null && !owner.getName().equals(name)) {
+            throw new ApiException(Tokens.createReusedSecretError(name));
+        }
+        if (tokens.getLiveCount() >= maxLiveTokenCount
+                && !tokens.hasExpiryBy(new OrganizationTime(replica).getLowerBoundMillis())) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_OVERLOADED,
+                    "the organization has the " + maxLiveTokenCount + " valid tokens that this replica's heap allows;"
+                            + " retry after some have expired, revoke some, or give the replicas a larger heap");
+        }
+    }
+
     CompletableFuture<ListTokensResponse> listTokens(Caller caller, ListTokensRequest request) {
         return access.runRead(caller, Permission.ADMINISTER, RequestCosts.estimateListing(request.getLimit()), () -> {
             int limit = Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE);
             return replica.read(false, _ -> true).thenApply(_ -> {
+                long nowMillis = new OrganizationTime(replica).getMillis();
                 List<Token> found = tokens.listTokens(request.getAfter(), limit + 1);
                 ListTokensResponse.Builder page = ListTokensResponse.newBuilder();
                 found.stream()
                         .limit(limit)
-                        .forEach(token -> page.addTokens(token.toBuilder().setExpired(access.isExpired(token))));
+                        .forEach(token -> page.addTokens(
+                                token.toBuilder().setExpired(Tokens.isExpired(token.getExpiresAtMillis(), nowMillis))));
                 return page.setNextCursor(
                                 found.size() > limit ? found.get(limit - 1).getName() : "")
                         .build();

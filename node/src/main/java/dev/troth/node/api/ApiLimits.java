@@ -17,7 +17,7 @@ public final class ApiLimits {
     public static final int MAX_PLEDGES_PER_BATCH = 10_000;
 
     /** A page ends early at this size, but always has one item. */
-    static final int MAX_PAGE_BYTES = 2 << 20;
+    public static final int MAX_PAGE_BYTES = 2 << 20;
 
     static final int MAX_PAGE_SIZE = 10_000;
     static final int DEFAULT_PAGE_SIZE = 1_000;

@@ -1,5 +1,7 @@
 package dev.troth.node.api;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.view.BlockOutput;
@@ -15,6 +17,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.Role;
+import dev.troth.proto.StoredFormerAgent;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,13 +56,30 @@ final class EffectReads {
     private final ReplicaService replica;
     private final EffectFeed feed;
     private final AgentGrants grants;
+    private final FormerAgentReads formerReads;
     private final ScopeCache scopes;
     private final AdmissionControl admission;
     private final Executor queryExecutor;
     private final WaitRegistry waiters;
 
-    /** What a caller may read. {@code grantHeight} is that of its latest grant, or 0 if it reads no other resource. */
-    private record Access(ResourceScope scope, long grantHeight) {}
+    /**
+     * What a caller may read.
+     *
+     * @param grantHeight that of its latest grant, or 0 if it reads no other resource
+     * @param removals by id, the resources outside {@code scope} of which it is a former agent
+     */
+    private record Access(ResourceScope scope, long grantHeight, Map<String, StoredFormerAgent> removals) {
+        Access(ResourceScope scope, long grantHeight) {
+            this(scope, grantHeight, Map.of());
+        }
+
+        /** Returns null for every resource. */
+        @Nullable
+        Set<String> getResourceIds() {
+            Set<String> ids = scope.resourceIds();
+            return ids == null || removals.isEmpty() ? ids : Sets.union(ids, removals.keySet());
+        }
+    }
 
     /**
      * A caller's access, with the feed's length and the certified height when it was read. A page must stop at {@code
@@ -79,6 +100,7 @@ final class EffectReads {
             ReplicaService replica,
             EffectFeed feed,
             AgentGrants grants,
+            FormerAgentReads formerReads,
             ScopeCache scopes,
             AdmissionControl admission,
             Executor queryExecutor,
@@ -87,6 +109,7 @@ final class EffectReads {
         this.replica = replica;
         this.feed = feed;
         this.grants = grants;
+        this.formerReads = formerReads;
         this.scopes = scopes;
         this.admission = admission;
         this.queryExecutor = queryExecutor;
@@ -147,12 +170,13 @@ final class EffectReads {
     }
 
     private CompletableFuture<ListEffectsResponse> readActive(Poll poll, FeedCursor cursor, FeedView view) {
-        long nowMillis = environment.getWallMillis();
+        long nowMillis = new OrganizationTime(replica).getMillis();
         FeedPage page = FeedPage.createForUnendedEffects(Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis);
         return CompletableFuture.supplyAsync(
                         () -> page.toResponse(fillPage(page, poll.caller().getSubject(), cursor, view)
                                 .format(replica.getOrganizationId())),
                         queryExecutor)
+                .thenCompose(unended -> formerReads.filterPage(unended, page.getRemovalsByEffectId()))
                 .thenCompose(unended -> replica.read(
                         true,
                         queries -> unended.toBuilder()
@@ -170,16 +194,25 @@ final class EffectReads {
                 .thenComposeAsync(
                         page -> {
                             FeedCursor next = fillPage(page, poll.caller().getSubject(), cursor, view);
-                            long remainingNanos = poll.deadlineNanos() - environment.getMonotonicNanos();
-                            if (!page.isEmpty() || remainingNanos <= 0) {
-                                return CompletableFuture.completedFuture(
-                                        page.toResponse(next.format(replica.getOrganizationId())));
-                            }
-                            return waitForChange(poll, next, view, Duration.ofNanos(remainingNanos))
-                                    .thenCompose(_ -> readView(poll, true))
-                                    .thenCompose(laterView -> readOrWait(poll, next, laterView));
+                            return formerReads
+                                    .filterPage(
+                                            page.toResponse(next.format(replica.getOrganizationId())),
+                                            page.getRemovalsByEffectId())
+                                    .thenCompose(response -> waitIfEmpty(poll, next, view, response));
                         },
                         queryExecutor);
+    }
+
+    private CompletableFuture<ListEffectsResponse> waitIfEmpty(
+            Poll poll, FeedCursor next, FeedView view, ListEffectsResponse response) {
+        long remainingNanos = poll.deadlineNanos() - environment.getMonotonicNanos();
+        int entryCount = response.getEffectsCount() + response.getNoticesCount() + response.getWarningsCount();
+        if (entryCount > 0 || response.getHasMore() || remainingNanos <= 0) {
+            return CompletableFuture.completedFuture(response);
+        }
+        return waitForChange(poll, next, view, Duration.ofNanos(remainingNanos))
+                .thenCompose(_ -> readView(poll, true))
+                .thenCompose(laterView -> readOrWait(poll, next, laterView));
     }
 
     /** Adds the earlier entries of newly granted resources, and then those from the cursor's position on. */
@@ -189,6 +222,7 @@ final class EffectReads {
             return start;
         }
         Access access = view.access();
+        page.setRemovals(access.removals());
         FeedCursor cursor = start;
         while (access.grantHeight() > cursor.grantHeight()) {
             long lastHeight = cursor.catchUpHeight() > 0 ? cursor.catchUpHeight() : access.grantHeight();
@@ -200,7 +234,7 @@ final class EffectReads {
             }
             cursor = new FeedCursor(cursor.position(), lastHeight, 0, 0);
         }
-        long position = feed.read(cursor.position(), view.end(), access.scope().resourceIds(), page);
+        long position = feed.read(cursor.position(), view.end(), access.getResourceIds(), page);
         return new FeedCursor(position, cursor.grantHeight(), cursor.catchUpHeight(), cursor.catchUpPosition());
     }
 
@@ -219,10 +253,7 @@ final class EffectReads {
                     FeedView view = cached.view();
                     return view == null
                             ? queryView(poll, cached.height())
-                            : CompletableFuture.completedFuture(
-                                    poll.resourceId().isEmpty()
-                                            ? view
-                                            : narrowView(view, poll.resourceId(), /* hasResource= */ true));
+                            : CompletableFuture.completedFuture(resolveView(poll, view, /* hasResource= */ true));
                 });
     }
 
@@ -248,8 +279,7 @@ final class EffectReads {
                     if (getGrantHeight(poll) != view.access().grantHeight()) {
                         return readView(poll, true);
                     }
-                    return CompletableFuture.completedFuture(
-                            resourceId.isEmpty() ? view : narrowView(view, resourceId, lookup.hasResource()));
+                    return CompletableFuture.completedFuture(resolveView(poll, view, lookup.hasResource()));
                 });
     }
 
@@ -266,8 +296,22 @@ final class EffectReads {
         return tracksGrants ? grants.getLatestHeight(poll.caller().getSubject()) : 0;
     }
 
-    private FeedView narrowView(FeedView view, String resourceId, boolean hasResource) {
-        view.access().scope().require(resourceId, "resource " + resourceId);
+    /** Adds the caller's former resources to {@code view}, and applies the request's filter. */
+    private FeedView resolveView(Poll poll, FeedView view, boolean hasResource) {
+        ResourceScope scope = view.access().scope();
+        Map<String, StoredFormerAgent> removals = formerReads.getRemovals(poll.caller());
+        String resourceId = poll.resourceId();
+        if (resourceId.isEmpty()) {
+            // A removal can be later than the view.
+            var earlier = Map.copyOf(Maps.filterKeys(removals, id -> !scope.contains(id)));
+            return new FeedView(new Access(scope, view.access().grantHeight(), earlier), view.end(), view.height());
+        }
+        StoredFormerAgent removal = removals.get(resourceId);
+        if (removal != null && !scope.contains(resourceId)) {
+            var access = new Access(new ResourceScope(new TreeSet<>()), 0, Map.of(resourceId, removal));
+            return new FeedView(access, view.end(), view.height());
+        }
+        scope.require(resourceId, "resource " + resourceId);
         // An empty page would be indistinguishable from a resource that was never dispatched.
         if (!hasResource) {
             throw ApiErrors.createException(
@@ -280,7 +324,7 @@ final class EffectReads {
 
     /** Waits until the feed has an entry for the caller, or the caller's access differs from that of {@code view}. */
     private CompletableFuture<Boolean> waitForChange(Poll poll, FeedCursor cursor, FeedView view, Duration timeout) {
-        Set<String> resourceIds = view.access().scope().resourceIds();
+        Set<String> resourceIds = view.access().getResourceIds();
         boolean isLargeScope = resourceIds != null && resourceIds.size() > MAX_WAIT_KEY_COUNT;
         List<String> keys = new ArrayList<>(resourceIds == null || isLargeScope ? List.of(ANY_RESOURCE) : resourceIds);
         keys.add(AGENT_KEY_PREFIX + poll.caller().getSubject());

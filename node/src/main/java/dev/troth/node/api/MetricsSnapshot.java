@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one scrape reports. The counts are since this process started.
  *
- * @param overdue null if the replica cannot read its state
+ * @param overdue null if the replica cannot read its state, or does not know the organization's time
  */
 public record MetricsSnapshot(
         ReplicaStatus status, @Nullable Overdue overdue, FeedCounts feed, long admittedBytes, long refusedCount) {

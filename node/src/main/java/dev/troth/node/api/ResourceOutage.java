@@ -1,6 +1,7 @@
 package dev.troth.node.api;
 
 import dev.troth.core.validation.Validation;
+import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -21,6 +22,7 @@ import dev.troth.protocol.Identifiers;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +58,13 @@ final class ResourceOutage {
     }
 
     /** The feed is read second, so a pledge whose effect is issued between the reads is in both. */
-    CompletableFuture<DeclineResourceResponse> endPledges(ReplicaService replica) {
-        return replica.read(
-                        false,
-                        queries -> ResourceScope.read(queries, caller).contains(resourceId)
-                                ? queries.listUnissuedPledges(resourceId, request.getWindow())
-                                : Map.<String, String>of())
+    CompletableFuture<DeclineResourceResponse> endPledges(ReplicaService replica, ScanQueue scans) {
+        // The scan follows a linearizable read, so it needs no round trip during its turn.
+        return replica.readCertified(false, () -> true)
+                .thenCompose(
+                        _ -> scans.runScan(caller.getTokenName(), () -> replica.read(true, this::listUnissuedPledges)))
+                // A former agent can still read the feed, but not all that the resource has.
+                .thenApply(pledges -> pledges.orElseThrow(() -> ResourceScope.createDenial("resource " + resourceId)))
                 .thenCompose(roundIdsByPledge -> collectEffectIds(new LinkedHashSet<>(), "")
                         .thenCompose(pledgeIds -> {
                             pledgeIds.addAll(roundIdsByPledge.keySet());
@@ -76,6 +79,13 @@ final class ResourceOutage {
                                         return response.build();
                                     });
                         }));
+    }
+
+    /** Returns their round ids by pledge id, or nothing if the resource is not the caller's. */
+    private Optional<Map<String, String>> listUnissuedPledges(StateQueries queries) {
+        return ResourceScope.read(queries, caller).contains(resourceId)
+                ? Optional.of(queries.listUnissuedPledges(resourceId, request.getWindow()))
+                : Optional.empty();
     }
 
     private CompletableFuture<Set<String>> collectEffectIds(Set<String> effectIds, String cursor) {

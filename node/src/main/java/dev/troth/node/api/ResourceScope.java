@@ -5,6 +5,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Role;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.ApiException;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,12 @@ record ResourceScope(@Nullable NavigableSet<String> resourceIds) {
     /** {@code description} goes into the error, so it must not reveal what the caller may not see. */
     void require(String resourceId, String description) {
         if (!contains(resourceId)) {
-            throw ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_PERMISSION_DENIED, description + " does not belong to this agent");
+            throw createDenial(description);
         }
+    }
+
+    static ApiException createDenial(String description) {
+        return ApiErrors.createException(
+                ErrorCode.ERROR_CODE_PERMISSION_DENIED, description + " does not belong to this agent");
     }
 }

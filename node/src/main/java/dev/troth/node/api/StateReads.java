@@ -24,6 +24,7 @@ import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Role;
+import dev.troth.proto.StoredFormerAgent;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -55,6 +56,7 @@ final class StateReads {
     private final PledgeDecoder decoder;
     private final ArchivedOffers offers;
     private final EffectHistoryReader effectHistory;
+    private final FormerAgentReads formerReads;
 
     /** A resource's view is built on {@code smallViewExecutor} or {@code bulkExecutor}, so that no effect waits for it. */
     StateReads(
@@ -62,7 +64,9 @@ final class StateReads {
             Executor queryExecutor,
             Executor smallViewExecutor,
             Executor bulkExecutor,
-            ReceiptReader receipts) {
+            ReceiptReader receipts,
+            FormerAgentReads formerReads) {
+        this.formerReads = formerReads;
         this.replica = replica;
         this.queryExecutor = queryExecutor;
         this.smallViewExecutor = smallViewExecutor;
@@ -82,6 +86,12 @@ final class StateReads {
                     if (resource == null) {
                         throw ApiErrors.createException(
                                 ErrorCode.ERROR_CODE_NOT_FOUND, "resource " + id + " does not exist");
+                    }
+                    StoredFormerAgent removal = formerReads.getRemovals(caller).get(id);
+                    if (request.getHistory() && removal != null && !scope.contains(id)) {
+                        return effectHistory
+                                .readPage(id, resource.getLastEventHeight(), request.getAfter())
+                                .thenCompose(page -> formerReads.filterHistory(page, removal));
                     }
                     scope.require(id, "resource " + id);
                     if (request.getHistory()) {
@@ -201,7 +211,11 @@ final class StateReads {
                 throw createUnknownPledgeException(request.getRoundId(), id);
             }
             return decoder.decodePledge(view).thenCompose(pledge -> {
-                scope.require(pledge.getTerms().getResource(), "the resource of pledge " + id);
+                String resourceId = pledge.getTerms().getResource();
+                if (!FormerAgentReads.isVisible(
+                        view, formerReads.getRemovals(caller).get(resourceId))) {
+                    scope.require(resourceId, "the resource of pledge " + id);
+                }
                 if (!pledge.getRoundId().equals(request.getRoundId())) {
                     throw createUnknownPledgeException(request.getRoundId(), id);
                 }

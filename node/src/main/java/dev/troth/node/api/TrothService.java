@@ -11,6 +11,7 @@ import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.api.feed.AgentGrants;
 import dev.troth.node.api.feed.ArchivedGrants;
 import dev.troth.node.api.feed.EffectFeed;
+import dev.troth.node.api.feed.FormerAgents;
 import dev.troth.node.api.feed.RecoveryFence;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.node.group.MemberAddresses;
@@ -91,14 +92,17 @@ import java.util.function.BooleanSupplier;
  * Cancelling it ends a long poll; a command runs on.
  */
 public final class TrothService {
-    private final Environment environment;
     private final ReplicaService replica;
     private final ReplicaConfig config;
     private final SerialExecutor executor;
     private final ApiMemory memory = new ApiMemory();
     private final AdmissionControl admission = memory.getRequestPool();
     private final FairExecutor parser;
+    private final ScanQueue scans;
     private final HeapBudget heap;
+    private final OrganizationTime time;
+    private final TokenTable tokens;
+    private final FormerAgents formerAgents;
     private final AccessControl access;
     private final CommandRunner commands;
     private final Administration administration;
@@ -117,17 +121,21 @@ public final class TrothService {
 
     /** Registers listeners with {@code replica}, so call it before {@link Replica#start}. */
     public TrothService(Environment environment, Replica replica) {
-        this.environment = environment;
         this.replica = replica;
         config = replica.getConfig();
         executor = environment.createExecutor("api");
+        scans = new ScanQueue(executor);
         parser = new FairExecutor(environment.createExecutor("api-parse"));
         Executor queryExecutor = environment.createExecutor("api-query");
-        TokenTable tokens =
-                new TokenTable(replica.getStateReader(), replica.getConfig().adminToken());
+        time = new OrganizationTime(replica);
+        tokens = new TokenTable(
+                replica.getStateReader(),
+                replica.getHistory().getChainState(),
+                replica.getConfig().adminToken());
         replica.setTokenFinder(secretHash -> Optional.ofNullable(tokens.find(secretHash)));
         recoveryFence = new RecoveryFence(replica.getStateReader());
         EffectFeed feed = new EffectFeed(replica.getStateReader());
+        formerAgents = new FormerAgents(replica.getStateReader(), feed);
         AgentGrants grants = new AgentGrants(
                 replica.getStateReader(),
                 replica.getHistory().getChainState(),
@@ -147,7 +155,8 @@ public final class TrothService {
         SerialExecutor bulkExecutor = environment.createExecutor("api-bulk");
         Executor smallViewExecutor = environment.createExecutor("api-rounds");
         decoder = new PledgeDecoder(bulkExecutor);
-        stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts);
+        var formerReads = new FormerAgentReads(replica, formerAgents, queryExecutor);
+        stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts, formerReads);
         roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
         var scopes = new ScopeCache(replica.getHistory().getCertifiedHeight());
         effectReads = new EffectReads(
@@ -155,6 +164,7 @@ public final class TrothService {
                 replica,
                 feed,
                 grants,
+                formerReads,
                 scopes,
                 memory.getPollPool(),
                 queryExecutor,
@@ -183,6 +193,7 @@ public final class TrothService {
         replica.addListener(recoveryFence);
         replica.addListener(feed);
         replica.addListener(grants);
+        replica.addListener(formerAgents);
         replica.addListener(block -> scopes.applyPuts(block.height(), AgentGrants.listPuts(block)));
         replica.addListener(roundFeed);
         replica.addListener(block -> executor.execute(() -> onCertified(block)));
@@ -227,8 +238,7 @@ public final class TrothService {
 
     /** Returns the time of the last certified block, or 0 before the first. */
     public long getBlockTimeMillis() {
-        ChainState chain = replica.getHistory().getChainState();
-        return chain == null ? 0 : chain.getTimeMillis();
+        return time.getBlockMillis();
     }
 
     public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
@@ -378,7 +388,8 @@ public final class TrothService {
                 caller,
                 Permission.RESPOND,
                 REQUEST_COST,
-                () -> new ResourceOutage(this, caller, request, replica.getOrganizationId()).endPledges(replica));
+                () -> new ResourceOutage(this, caller, request, replica.getOrganizationId())
+                        .endPledges(replica, scans));
     }
 
     /** An older block would ignore the command or the field. */
@@ -426,7 +437,7 @@ public final class TrothService {
             access.requireConfirmedToken(caller);
             ReplicaStatus status = replica.getStatus();
             return CompletableFuture.completedFuture(status.toBuilder()
-                    .setClockTimeMillis(getClockTimeMillis(status))
+                    .setClockTimeMillis(time.isKnown() ? time.getMillis() : 0)
                     .setCaller(caller)
                     .setWarmingUp(isWarmingUp.getAsBoolean())
                     .build());
@@ -517,19 +528,14 @@ public final class TrothService {
         return access.runCommand(caller, Permission.READ, REQUEST_COST, () -> {
             access.requireConfirmedToken(caller);
             ReplicaStatus status = replica.getStatus();
-            long nowMillis = getClockTimeMillis(status);
-            return replica.read(true, queries -> MetricsSnapshot.Overdue.read(queries, nowMillis))
+            return replica.read(true, queries -> MetricsSnapshot.Overdue.read(queries, time.getMillis()))
                     .handle((overdue, _) -> new MetricsSnapshot(
                             status, overdue, feedCounts, memory.getUsedBytes(), memory.getRefusedCount()));
         });
     }
 
-    private long getClockTimeMillis(ReplicaStatus status) {
-        return environment.getWallMillis() - status.getClockSkewMillis();
-    }
-
     private void onCertified(CertifiedBlock block) {
-        heap.setChargedBytes(block.output().chargedBytes());
+        heap.setChargedBytes(block.output().chargedBytes() + tokens.getChargedBytes() + formerAgents.getChargedBytes());
         memory.setMaxTotalBytes(heap.getApiBytes());
         pledges.onCertified(block);
         effectReads.onCertified(block);

@@ -92,6 +92,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -404,8 +405,8 @@ public final class Replica implements ReplicaService {
     }
 
     @Override
-    public long getTimeMillis() {
-        return clock.getTimeMillis().orElseGet(environment::getWallMillis);
+    public OptionalLong getTimeMillis() {
+        return clock.getTimeMillis();
     }
 
     @Override

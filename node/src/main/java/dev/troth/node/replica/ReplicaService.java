@@ -16,6 +16,7 @@ import dev.troth.proto.Token;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,8 +29,8 @@ import java.util.function.Supplier;
 public interface ReplicaService {
     String getOrganizationId();
 
-    /** Returns the time by a majority of the members' clocks, or by the local clock until that is known. */
-    long getTimeMillis();
+    /** Returns the time by a majority of the members' clocks, or nothing until that is known. */
+    OptionalLong getTimeMillis();
 
     /**
      * Executes validated commands at most once. {@code result} completes when their block is certified, which can be

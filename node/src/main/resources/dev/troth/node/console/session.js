@@ -98,7 +98,8 @@ export class Session {
 
   async #readStatus() {
     const status = await this.sendRequest('/v1/status', { timeoutMillis: STATUS_TIMEOUT_MILLIS });
-    this.#clockOffsetMillis = Date.parse(status.clock_time) - Date.now();
+    // A replica that does not know the organization's time omits it.
+    if (status.clock_time) this.#clockOffsetMillis = Date.parse(status.clock_time) - Date.now();
     return status;
   }
 }

@@ -61,6 +61,6 @@ class ScopeCacheTest {
     private void applyPut(long height, List<String> addedAgents, List<String> removedAgents) {
         cache.applyPuts(
                 height,
-                List.of(new CommandResult.OfResource(Resource.getDefaultInstance(), addedAgents, removedAgents)));
+                List.of(new CommandResult.OfResource(Resource.getDefaultInstance(), addedAgents, removedAgents, 0)));
     }
 }

@@ -67,7 +67,7 @@ public final class EffectFeed implements Projection {
                 limit = Math.min(2 * limit, MAX_SELECTION_SIZE)) {
             List<Long> sequences = selectSequences(next, count, resourceIds, limit);
             for (long sequence : sequences) {
-                page.add(readEntry(sequence));
+                page.add(sequence, readEntry(sequence));
                 if (page.isFull()) {
                     return sequence + 1;
                 }
@@ -120,7 +120,7 @@ public final class EffectFeed implements Projection {
         for (; sequence < end && !page.isFull(); sequence++) {
             FeedEntry entry = readEntry(sequence);
             if (resourceFilter.test(entry.getResourceId())) {
-                page.add(entry);
+                page.add(sequence, entry);
             }
         }
         return sequence;

@@ -1,9 +1,16 @@
 package dev.troth.node.api.feed;
 
+import com.google.protobuf.MessageLite;
 import dev.troth.core.view.IssuedEffect;
+import dev.troth.node.api.ApiLimits;
+import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.StoredFormerAgent;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the entries of one response. Not thread-safe. */
 public final class FeedPage {
@@ -11,12 +18,17 @@ public final class FeedPage {
     static final int MAX_WARNING_COUNT = 10_000;
     /** Bounds the time of one request for active effects. */
     private static final int MAX_SKIPPED_COUNT = 10_000;
+    /** Each effect of a former resource costs a lookup on the fold thread. */
+    private static final int MAX_FORMER_EFFECT_COUNT = 100;
 
+    private final Map<String, StoredFormerAgent> removalsByEffectId = new HashMap<>();
     private final ListEffectsResponse.Builder response = ListEffectsResponse.newBuilder();
     private final int effectLimit;
     private final boolean includesWarnings;
     private long minEndMillis;
     private int skippedCount;
+    private int byteCount;
+    private Map<String, StoredFormerAgent> removalsByResourceId = Map.of();
 
     /** Only effects count toward {@code effectLimit}: a client may take a page with fewer effects for the last. */
     public FeedPage(int effectLimit, boolean includesWarnings) {
@@ -31,12 +43,24 @@ public final class FeedPage {
         return page;
     }
 
+    /** Skips each effect that was issued after the reader's removal from its resource. */
+    public void setRemovals(Map<String, StoredFormerAgent> removalsByResourceId) {
+        this.removalsByResourceId = removalsByResourceId;
+    }
+
+    /** Has the effect of each entry that is on a former resource of the reader, who may not see all of them. */
+    public Map<String, StoredFormerAgent> getRemovalsByEffectId() {
+        return removalsByEffectId;
+    }
+
     public boolean isEmpty() {
         return response.getEffectsCount() == 0 && response.getNoticesCount() == 0 && response.getWarningsCount() == 0;
     }
 
     public boolean isFull() {
         return getMissingEffectCount() == 0
+                || byteCount >= ApiLimits.MAX_PAGE_BYTES
+                || removalsByEffectId.size() == MAX_FORMER_EFFECT_COUNT
                 || skippedCount == MAX_SKIPPED_COUNT
                 || response.getNoticesCount() == MAX_NOTICE_COUNT
                 || response.getWarningsCount() == MAX_WARNING_COUNT;
@@ -50,21 +74,39 @@ public final class FeedPage {
         return effectLimit - response.getEffectsCount();
     }
 
-    void add(FeedEntry entry) {
+    void add(long sequence, FeedEntry entry) {
         if (minEndMillis > 0
                 && !(entry instanceof FeedEntry.OfEffect(IssuedEffect issued)
                         && issued.window().getEndMillis() >= minEndMillis)) {
             skippedCount++;
             return;
         }
+        StoredFormerAgent removal = removalsByResourceId.get(entry.getResourceId());
         switch (entry) {
-            case FeedEntry.OfEffect(IssuedEffect effect) -> response.addEffects(effect.toProto());
-            case FeedEntry.OfNotice(EffectNotice notice) -> response.addNotices(notice);
+            case FeedEntry.OfEffect(IssuedEffect issued) -> {
+                if (removal == null || sequence < removal.getFeedPosition()) {
+                    Effect effect = issued.toProto();
+                    response.addEffects(effect);
+                    recordEntry(effect, effect.getId(), removal);
+                }
+            }
+            case FeedEntry.OfNotice(EffectNotice notice) -> {
+                response.addNotices(notice);
+                recordEntry(notice, notice.getEffectId(), removal);
+            }
             case FeedEntry.OfWarning(EffectWarning warning) -> {
                 if (includesWarnings) {
                     response.addWarnings(warning);
+                    recordEntry(warning, warning.getEffectId(), removal);
                 }
             }
+        }
+    }
+
+    private void recordEntry(MessageLite entry, String effectId, @Nullable StoredFormerAgent removal) {
+        byteCount += entry.getSerializedSize();
+        if (removal != null) {
+            removalsByEffectId.put(effectId, removal);
         }
     }
 }

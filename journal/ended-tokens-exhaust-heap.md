@@ -1,0 +1,29 @@
+# Ended tokens filled the heap
+
+A model that tested the API's limits found it. After 140,000 tokens of 60 s at a heap of 160 MB, no replica could start.
+
+**Cause.** A name and a secret can never be used again, so the fold, the verifying stage and the API each kept every token in memory, uncharged.
+
+**Fix.** The store already had each token by name.
+
+- `TokenRows` keeps only the rows that the store lacks, and a cache of 16,384. The verifying stage does not know which checkpoint is stored, so a row is
+  evicted once the store returns an equal one. A row never returns to an earlier value, which makes that safe.
+- `TokenTable` keeps the valid tokens, charges them, and drops an ended one once it is stored. It reads the store only to say why a token is refused, never to accept
+  one, because a state transfer writes rows before it has verified them.
+- Valid tokens are limited to an eighth of the heap. I first meant to refuse tokens when the common budget is exhausted, but then many rounds would lock agents out
+  at their next rotation. An idle organization writes no block that would end a token, so a request passes the limit if a token has expired by the group's clock.
+
+The hard part was the test for a reused secret, which the frozen rules make over all tokens, without a row by hash.
+
+| Option | Verdict |
+| --- | --- |
+| The API's rows by hash | They are outside the digest, an audit lacks them, and a state transfer omits them |
+| A Bloom filter of fixed size | Ends in a scan for every registration |
+| 8 bytes of each hash, and a scan on a match | Exact, but still up to 1.7 GB a year for 4,000 hourly tokens |
+| **A row by hash from rules version 5, and those 8 bytes for earlier tokens** | Memory stops growing at the activation, and nothing is migrated |
+
+**What remains.** A start still reads every token's row. After a state transfer, the secret of an ended token from before version 5 gets the 401 for an unknown token.
+
+**Tests.** `TokenRowsTest`, `TokenTableTest`, and `TokenRotationTest.endedTokenKeepsItsNameSecretAndListingAfterItHasLeftMemory`.
+
+**Cost** (argued). One more row for each token. A few reads of the store for each registration, and one for a caller that is not cached.
