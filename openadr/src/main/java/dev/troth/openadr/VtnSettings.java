@@ -1,6 +1,8 @@
 package dev.troth.openadr;
 
 import dev.troth.client.TrothClient;
+import dev.troth.openadr.dispatch.VenSession;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.SignalSign;
@@ -25,8 +27,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The validated contents of a configuration file, with the defaults applied. */
 record VtnSettings(
@@ -37,13 +42,17 @@ record VtnSettings(
         String vtnId,
         Duration pollInterval,
         List<VenProfile> vens) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(VtnSettings.class);
     private static final Duration DEFAULT_POLL_INTERVAL = Duration.ofSeconds(10);
     private static final String SHED_PRODUCT = "shed";
     private static final int MAX_SIMPLE_LEVEL = 3;
     private static final Pattern ID_PATTERN = Pattern.compile("[!-~]{1,128}");
     private static final Pattern SIGNAL_NAME_PATTERN = Pattern.compile("LOAD_DISPATCH|x-[!-~]{1,64}");
 
-    /** Reads each resource too, so that a misspelled or forbidden one fails at startup instead of at dispatch. */
+    /**
+     * Reads each resource too, so that a misspelled one fails at startup instead of at dispatch. What an admin has changed
+     * about one resource is only logged, because it must not keep the other VENs from being served.
+     */
     static VtnSettings load(Path configFile, TrothClient client) {
         VtnConfig config = Json.readFile(configFile, VtnConfig.newBuilder()).build();
         long pollMillis = config.getPollIntervalMillis();
@@ -53,9 +62,11 @@ record VtnSettings(
         if (config.getVensCount() == 0) {
             throw InputErrors.create("vens must list at least one VEN");
         }
+        Path stateDirectory = configFile.resolveSibling(
+                applyDefault(config.getStateDirectory(), configFile.getFileName() + ".state"));
         List<VenProfile> vens = new ArrayList<>();
         for (VenConfig ven : config.getVensList()) {
-            vens.add(createProfile("vens[" + vens.size() + "].", ven, configFile, client));
+            vens.add(createProfile("vens[" + vens.size() + "].", ven, configFile, stateDirectory, client));
         }
         // Two VENs on one resource would each deliver its whole effect.
         requireDistinct(vens, "resource", ven -> List.of(ven.resourceId()));
@@ -65,8 +76,7 @@ record VtnSettings(
                 HostPort.parse(requirePresent("listen_address", config.getListenAddress())),
                 configFile.resolveSibling(requirePresent("tls_certificate_file", config.getTlsCertificateFile())),
                 configFile.resolveSibling(requirePresent("tls_key_file", config.getTlsKeyFile())),
-                createStateDirectory(configFile.resolveSibling(
-                        applyDefault(config.getStateDirectory(), configFile.getFileName() + ".state"))),
+                createStateDirectory(stateDirectory),
                 requireMatch("vtn_id", applyDefault(config.getVtnId(), "TROTH"), ID_PATTERN),
                 pollMillis == 0 ? DEFAULT_POLL_INTERVAL : Duration.ofMillis(pollMillis),
                 List.copyOf(vens));
@@ -82,17 +92,31 @@ record VtnSettings(
         }
     }
 
-    private static VenProfile createProfile(String prefix, VenConfig ven, Path configFile, TrothClient client) {
-        Resource resource = readResource(prefix + "resource", ven.getResource(), client);
-        String product = applyDefault(ven.getProduct(), resource.getTerms().getProduct());
+    private static VenProfile createProfile(
+            String prefix, VenConfig ven, Path configFile, Path stateDirectory, TrothClient client) {
+        String resourceId = ven.getResource();
+        String resourceProduct =
+                readProduct(prefix + "resource", resourceId, client).orElse(SHED_PRODUCT);
+        // A VEN without a product could start only with shed, and is sent no effect of another product.
+        if (ven.getProduct().isEmpty()
+                && !resourceProduct.equals(SHED_PRODUCT)
+                && VenSession.hasStoredState(stateDirectory, resourceId)) {
+            LOGGER.error(
+                    "{}product is not set, so the VEN gets only effects of product={}, but {} now has product={}",
+                    prefix,
+                    SHED_PRODUCT,
+                    resourceId,
+                    resourceProduct);
+            resourceProduct = SHED_PRODUCT;
+        }
+        String product = applyDefault(ven.getProduct(), resourceProduct);
         if (ven.getSign() == SignalSign.SIGNAL_SIGN_UNSPECIFIED && !product.equals(SHED_PRODUCT)) {
-            throw InputErrors.create(
-                    prefix + "sign is required, because " + resource.getId() + " has product=" + product);
+            throw InputErrors.create(prefix + "sign is required, because " + resourceId + " has product=" + product);
         }
         // A resource's product can change, and a sign that was meant for the earlier one would reverse the dispatch.
         if (ven.getProduct().isEmpty() && !product.equals(SHED_PRODUCT)) {
-            throw InputErrors.create(prefix + "product is required, because " + resource.getId() + " has product="
-                    + product + "; state the product that the sign is for");
+            throw InputErrors.create(prefix + "product is required, because " + resourceId + " has product=" + product
+                    + "; state the product that the sign is for");
         }
         if (Integer.compareUnsigned(ven.getSimpleLevel(), MAX_SIMPLE_LEVEL) > 0) {
             throw InputErrors.createMismatch(
@@ -103,10 +127,8 @@ record VtnSettings(
         }
         return new VenProfile(
                 requireMatch(
-                        prefix + "ven_id",
-                        applyDefault(ven.getVenId(), Identifiers.getName(resource.getId())),
-                        ID_PATTERN),
-                resource.getId(),
+                        prefix + "ven_id", applyDefault(ven.getVenId(), Identifiers.getName(resourceId)), ID_PATTERN),
+                resourceId,
                 ven.getCertificateFilesList().stream()
                         .map(file -> readCertificate(prefix + "certificate_files", configFile.resolveSibling(file)))
                         .toList(),
@@ -120,7 +142,8 @@ record VtnSettings(
                 ven.getSimpleLevel());
     }
 
-    private static Resource readResource(String field, String resourceId, TrothClient client) {
+    /** Returns nothing if the resource does not list this token's subject, as after its deletion. */
+    private static Optional<String> readProduct(String field, String resourceId, TrothClient client) {
         if (!Identifiers.isValidId(resourceId)) {
             throw InputErrors.createMismatch(field, "organization:name", resourceId);
         }
@@ -130,15 +153,27 @@ record VtnSettings(
                     .setName(Identifiers.getName(resourceId))
                     .build()));
         } catch (ApiException e) {
-            throw new ApiException(e.getError().toBuilder()
-                    .setMessage(field + ": " + e.getError().getMessage())
-                    .build());
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_PERMISSION_DENIED) {
+                throw new ApiException(e.getError().toBuilder()
+                        .setMessage(field + ": " + e.getError().getMessage())
+                        .build());
+            }
+            requireOrganization(
+                    field, resourceId, TrothClient.await(client.getStatus()).getOrganizationId());
+            LOGGER.error(
+                    "{}: {} is deleted, or does not list this token's subject in agents, so its VEN gets no new event",
+                    field,
+                    resourceId);
+            return Optional.empty();
         }
-        if (!resource.getId().equals(resourceId)) {
-            throw InputErrors.createMismatch(
-                    field, "a resource of " + Identifiers.getOrganizationId(resource.getId()), resourceId);
+        requireOrganization(field, resourceId, Identifiers.getOrganizationId(resource.getId()));
+        return Optional.of(resource.getTerms().getProduct());
+    }
+
+    private static void requireOrganization(String field, String resourceId, String organizationId) {
+        if (!Identifiers.getOrganizationId(resourceId).equals(organizationId)) {
+            throw InputErrors.createMismatch(field, "a resource of " + organizationId, resourceId);
         }
-        return resource;
     }
 
     private static X509Certificate readCertificate(String field, Path file) {

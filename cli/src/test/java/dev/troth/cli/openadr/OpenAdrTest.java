@@ -22,6 +22,7 @@ import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.openadr.VtnServer;
 import dev.troth.openadr.xml.Payloads;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.Federation;
@@ -223,6 +224,69 @@ class OpenAdrTest {
 
         assertThat(ven.poll("kiln").listTexts("eventStatus")).containsExactly("cancelled");
         assertThat(getResponse("evening", "k1")).isEqualTo(EFFECT_RESPONSE_DECLINED);
+    }
+
+    @Test
+    void cancelsEventOfADeletedResourceAlsoAfterARestart() throws Exception {
+        putResource("foundry", "shed");
+        startServer("foundry", "");
+        issueEffect("foundry-1", "foundry", 0);
+        assertThat(ven.poll("foundry").listTexts("eventStatus")).containsExactly("far");
+
+        declineEffect("foundry-1");
+        await(admin.deleteResource(DeleteResourceRequest.newBuilder()
+                .setName("foundry")
+                .setIfVersion(1)
+                .build()));
+
+        assertThat(ven.poll("foundry").listTexts("eventStatus")).containsExactly("cancelled");
+        startServer("foundry", "");
+        assertThat(ven.poll("foundry").listTexts("eventStatus")).containsExactly("cancelled");
+    }
+
+    @Test
+    void keepsAndCancelsEventAfterTheResourceHasDroppedItsSubject() throws Exception {
+        putResource("dryer", "shed");
+        putResource("dryer-line", "shed");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            openRound("dryer", System.currentTimeMillis() + 4_000, 0, 1);
+            await(admin.submitPledge(createPledge("dryer", "dryer-line", "dryer-line", 1)));
+            var dependent = createPledge("dryer", "dryer", "dryer", 1).toBuilder();
+            dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("dryer-line"));
+            await(admin.submitPledge(dependent.build()));
+        }
+        await(admin.awaitOutcome(toId("dryer")));
+        startServer("dryer", "");
+        ven.poll("dryer");
+        ven.answerEvent("dryer", toId("dryer"), 0, "optIn", 200);
+        await(admin.putResource(await(admin.prepareResourceUpdate("dryer", ResourceTerms.Builder::clearAgents))));
+        startServer("dryer", "");
+        assertThat(ven.poll("dryer").listTexts("eventStatus")).containsExactly("far");
+
+        declineEffect("dryer-line");
+
+        assertThat(ven.poll("dryer").listTexts("eventStatus")).containsExactly("cancelled");
+    }
+
+    @Test
+    void startsAfterAnotherVensResourceIsDeletedOrChangesItsProduct() throws Exception {
+        putResource("old-mill", "shed");
+        startServer("old-mill", "");
+        ven.poll("old-mill");
+        stopServer();
+        createVen();
+        Path config =
+                writeConfig(describeVen("old-mill", "").replace("ven.pem", "vtn.pem") + ", " + describeVen("idle", ""));
+
+        await(admin.putResource(await(admin.prepareResourceUpdate("old-mill", terms -> terms.setProduct("absorb")))));
+        VtnServer.start(config, admin.withToken(agentToken), TIMEOUT).close();
+        await(admin.deleteResource(DeleteResourceRequest.newBuilder()
+                .setName("old-mill")
+                .setIfVersion(2)
+                .build()));
+        server = VtnServer.start(config, admin.withToken(agentToken), TIMEOUT);
+
+        assertThat(ven.requestEvents("idle").getCode()).isEqualTo(200);
     }
 
     @Test

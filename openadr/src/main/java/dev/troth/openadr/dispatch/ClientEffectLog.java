@@ -437,10 +437,22 @@ final class ClientEffectLog implements EffectLog {
             if (declinesLostConditions
                     && pledge.getConditionLost()
                     && requireNonNull(effectsById.get(id)).end().isAfter(now)) {
-                recordResponse(id, EffectResponse.EFFECT_RESPONSE_DECLINED, "the pledge's condition no longer holds");
+                declineLostEffect(id);
             }
         });
         return undeclinedIds.stream().anyMatch(this::isDeclined);
+    }
+
+    /** A former agent may not decline. The loss of a condition is final, so its VEN gets the cancellation all the same. */
+    private void declineLostEffect(String effectId) {
+        try {
+            recordResponse(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED, "the pledge's condition no longer holds");
+        } catch (ApiException e) {
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_PERMISSION_DENIED) {
+                throw e;
+            }
+            responsesById.put(effectId, EffectResponse.EFFECT_RESPONSE_DECLINED);
+        }
     }
 
     /** Withholds an effect of another product. */

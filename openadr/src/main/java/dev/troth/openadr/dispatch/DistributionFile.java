@@ -83,6 +83,10 @@ final class DistributionFile {
         this.fileName = fileName.toString();
     }
 
+    boolean exists() {
+        return Files.exists(directory.resolve(fileName));
+    }
+
     Contents readContents() {
         storedContents = readFile(directory.resolve(fileName));
         return storedContents;

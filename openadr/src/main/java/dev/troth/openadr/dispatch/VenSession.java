@@ -106,6 +106,11 @@ public final class VenSession {
         }
     }
 
+    /** Returns whether an earlier run has served a VEN of {@code resourceId}. */
+    public static boolean hasStoredState(Path stateDirectory, String resourceId) {
+        return new DistributionFile(stateDirectory, resourceId).exists();
+    }
+
     /** Returns the organization's time at the last read. */
     public Instant getTime() {
         return now;
@@ -127,9 +132,9 @@ public final class VenSession {
         if (++idleCallCount >= MAX_IDLE_CALL_COUNT) {
             // An offline VEN keeps running its events, so this read must not decline one that has lost its condition.
             now = log.readTime();
-            logDueDeclines();
+            writeIfPermitted(this::logDueDeclines);
             log.refreshWithheldEffects(now);
-            declineEffects(listDueUnsentEffects(), ResponseReasons.WITHHELD);
+            writeIfPermitted(() -> declineEffects(listDueUnsentEffects(), ResponseReasons.WITHHELD));
             idleCallCount = 0;
         }
     }
@@ -284,6 +289,18 @@ public final class VenSession {
         return reply;
     }
 
+    /** A former agent may not respond, but its VEN must still get cancellations. The responses stay due. */
+    private static void writeIfPermitted(Runnable write) {
+        try {
+            write.run();
+        } catch (ApiException e) {
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_PERMISSION_DENIED) {
+                throw e;
+            }
+            LOGGER.error("Cannot log a decline: {}", e.getMessage());
+        }
+    }
+
     /** The pledges that rest on an effect must learn that it is not delivered. */
     private void declineEffects(List<CertifiedEffect> effects, String reason) {
         for (CertifiedEffect effect : effects) {
@@ -297,8 +314,10 @@ public final class VenSession {
         CurrentEvents current = readCurrentEvents();
         List<CertifiedEffect> unsent = listDueUnsentEffects();
         List<CertifiedEffect> blocking = listBlockingEffects(current);
-        declineEffects(unsent, ResponseReasons.WITHHELD);
-        declineEffects(blocking, ResponseReasons.BLOCKING);
+        writeIfPermitted(() -> {
+            declineEffects(unsent, ResponseReasons.WITHHELD);
+            declineEffects(blocking, ResponseReasons.BLOCKING);
+        });
         idleCallCount = 0;
         // A decline is itself a change that a withheld effect may block.
         boolean hasDeclined =
@@ -317,7 +336,7 @@ public final class VenSession {
     private CurrentEvents readCurrentEvents() {
         while (true) {
             now = log.readTime();
-            logDueDeclines();
+            writeIfPermitted(this::logDueDeclines);
             snapshotTime = now;
             EventReader.LogRead read = reader.readLog(now);
             // The reads may have waited for a quorum.
