@@ -21,6 +21,6 @@ A starting copier now skips only what its log has discarded, which by this rule 
 and `CommittedBlocksTest` the limit. Both seeds fail at 013f8edf and pass with this fix on top of it. The process script passed 1 of 1.
 Seed 9719 was not diagnosed further, and a fix also shifts a schedule, so its cause remains an inference.
 
-**Cost** (argued, not measured). A snapshot has about 0.5 s more of blocks, or 2 s while a member lags. A restart copies the blocks since the last snapshot once.
+**Cost** (argued, not measured). A snapshot has under 1 s more of blocks, or 2 s while a member lags. A restart copies the blocks since the last snapshot once.
 
 **What remains.** The copier writes at most 16 MiB/s. If it falls 64 MiB behind, the oldest blocks again have one local copy until it reaches them.

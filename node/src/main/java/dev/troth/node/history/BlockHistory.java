@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface BlockHistory {
     long getCertifiedHeight();
 
+    /** Returns the height up to which the blocks survive a power loss, without a gap. It does not block. */
+    long getDurableHeight();
+
     /** Returns the state after the last certified block, or null before the first. */
     @Nullable
     ChainState getChainState();

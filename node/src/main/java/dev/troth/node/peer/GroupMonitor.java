@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this replica is current enough to serve streams. A follower that is cut off from its own group still
@@ -27,7 +28,12 @@ final class GroupMonitor {
 
     private static final int SURVEY_EXPIRY_TICKS = 5;
 
-    private record Report(long tick, long certifiedHeight, String release, boolean isIncomplete) {}
+    private record Report(
+            long tick,
+            long certifiedHeight,
+            String release,
+            boolean isIncomplete,
+            @Nullable Long archivedHeight) {}
 
     private final PeerContext context;
     private final Map<String, Report> lastReports = new HashMap<>();
@@ -52,7 +58,12 @@ final class GroupMonitor {
     void onReport(String replicaId, GroupReport report) {
         lastReports.put(
                 replicaId,
-                new Report(tickCount, report.getCertifiedHeight(), report.getRelease(), report.getIncomplete()));
+                new Report(
+                        tickCount,
+                        report.getCertifiedHeight(),
+                        report.getRelease(),
+                        report.getIncomplete(),
+                        report.hasArchivedHeight() ? report.getArchivedHeight() : null));
         groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
         if (report.getSurveyingPeers()) {
             onSurveying();
@@ -65,14 +76,15 @@ final class GroupMonitor {
     }
 
     /** @param isIncomplete whether this replica may lack a part of the state or a block */
-    void onTick(boolean isIncomplete) {
+    void onTick(boolean isIncomplete, long archivedHeight) {
         tickCount++;
         groupHeights.addLast(groupHeight);
         long requiredHeight =
                 groupHeights.size() > MAX_LAG_TICKS ? groupHeights.removeFirst() : groupHeights.getFirst();
         KeySet keySet = context.getKeySet();
         lastReports.put(
-                context.getReplicaId(), new Report(tickCount, context.getHeight(), Release.VERSION, isIncomplete));
+                context.getReplicaId(),
+                new Report(tickCount, context.getHeight(), Release.VERSION, isIncomplete, archivedHeight));
         memberStatuses =
                 keySet.getMembersList().stream().map(this::describeMember).toList();
         maxReportedHeight = lastReports.values().stream()
@@ -118,6 +130,9 @@ final class GroupMonitor {
                     .setRelease(report.release())
                     .setIncomplete(report.isIncomplete())
                     .setCertifiedHeight(report.certifiedHeight());
+            if (report.archivedHeight() != null) {
+                status.setArchivedHeight(report.archivedHeight());
+            }
         }
         return status.build();
     }

@@ -355,7 +355,7 @@ public final class PeerStreams implements Projection {
             group.onSurveying();
         }
         broadcastReport(report);
-        group.onTick(!hasCompleteCopy);
+        group.onTick(!hasCompleteCopy, history.getDurableHeight());
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
@@ -398,6 +398,7 @@ public final class PeerStreams implements Projection {
     private void broadcastReport(GroupReport.Builder report) {
         report.setCertifiedHeight(context.getHeight())
                 .setRelease(Release.VERSION)
+                .setArchivedHeight(history.getDurableHeight())
                 .setIncomplete(!hasCompleteCopy);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }

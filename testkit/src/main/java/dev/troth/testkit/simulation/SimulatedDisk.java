@@ -34,12 +34,14 @@ record SimulatedDisk(
     @Override
     public void rename(String source, String target) {
         beforeMutation.run();
+        storage.reportRemoval(directoryName, source);
         directory.rename(source, target);
     }
 
     @Override
     public void delete(String name) {
         beforeMutation.run();
+        storage.reportRemoval(directoryName, name);
         directory.delete(name);
     }
 

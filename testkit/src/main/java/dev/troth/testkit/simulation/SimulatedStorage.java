@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ public final class SimulatedStorage {
     private Predicate<String> failingSyncFilter = _ -> false;
     private Predicate<String> destroyedPagesFilter = _ -> false;
     private @Nullable Mount mount;
+    private BiConsumer<String, String> removalListener = (_, _) -> {};
 
     private record Mount(Path dataDirectory, StateStore stateStore) {}
 
@@ -71,6 +73,15 @@ public final class SimulatedStorage {
      */
     public void setFailingSyncs(Predicate<String> directoryNameFilter) {
         failingSyncFilter = directoryNameFilter;
+    }
+
+    /** {@code listener} gets the names of a directory and a file, just before that file is deleted or renamed. */
+    public void setRemovalListener(BiConsumer<String, String> listener) {
+        removalListener = listener;
+    }
+
+    void reportRemoval(String directoryName, String fileName) {
+        removalListener.accept(directoryName, fileName);
     }
 
     /** Drops every clean page, and with them the data whose sync failed. */

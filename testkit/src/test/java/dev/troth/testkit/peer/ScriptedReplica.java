@@ -102,6 +102,11 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
     }
 
     @Override
+    public long getDurableHeight() {
+        return getCertifiedHeight();
+    }
+
+    @Override
     public long getCertifiedHeight() {
         return height;
     }

@@ -132,6 +132,7 @@ public final class ArchivedHistory implements BlockHistory {
                 || state.getEpochEndHeights().stream().allMatch(height -> findEpochEndCertificate(height) != null);
     }
 
+    @Override
     public long getDurableHeight() {
         return archive.getCompleteHeight();
     }

@@ -135,8 +135,7 @@ public final class SpareBlockCopier {
                 // A restored backup is ahead of the log, whose discarded height is then not known yet.
                 Math.min(certifiedHeight.getAsLong(), log.getStatus().committedHeight()),
                 members.stream()
-                        // An incomplete member may lack any block below its certified height.
-                        .mapToLong(member -> member.getIncomplete() ? 0 : member.getCertifiedHeight())
+                        .mapToLong(SpareBlockCopier::getStoredHeight)
                         .min()
                         .orElse(0));
         samples.addLast(latest);
@@ -162,6 +161,17 @@ public final class SpareBlockCopier {
         if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0 && sizeBytes > 0) {
             warnOfLowSpace(members);
         }
+    }
+
+    /**
+     * Returns the height up to which {@code member} is known to have every block. A block that it has only certified does not count: after
+     * a crash it is in its log alone, which the installation of a snapshot drops.
+     */
+    private static long getStoredHeight(MemberStatus member) {
+        if (member.getIncomplete()) {
+            return 0;
+        }
+        return member.hasArchivedHeight() ? member.getArchivedHeight() : member.getCertifiedHeight();
     }
 
     private void warnOfLowSpace(List<MemberStatus> members) {

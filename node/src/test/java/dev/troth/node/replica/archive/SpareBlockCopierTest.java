@@ -142,6 +142,17 @@ class SpareBlockCopierTest {
     }
 
     @Test
+    void copiesTheBlocksThatAMemberHadCertifiedAndNotArchivedBeforeItsCrash() {
+        certifiedHeight = 4;
+        member = createMember(/* isReporting= */ false, /* isIncomplete= */ false).toBuilder()
+                .setArchivedHeight(2)
+                .build();
+        runTicks();
+
+        assertThat(listCopiedHeights()).containsExactly(3L, 4L);
+    }
+
+    @Test
     void keepsCopiesIfTheMemberStopsReportingJustAfterItHasTheBlocks() {
         certifiedHeight = 3;
         runTicks();
