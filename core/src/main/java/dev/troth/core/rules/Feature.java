@@ -180,6 +180,10 @@ public enum Feature {
     TOKEN_SECRET_ROWS(5),
     /** An organization can leave, and can retire a peer. It applies to the rounds of every version. */
     RETIREMENT(4),
+    /** The stream to a retiring peer carries each END_OF_EPOCH, without which that peer cannot verify the stream's end. */
+    RETIRING_EPOCH_ENDS(5),
+    /** A delivery report is refused once no message can reach the round's home. */
+    REFUSED_UNSENDABLE_REPORTS(5),
     /** The admission of a member has a receipt. */
     ADMISSION_RECEIPTS(4),
     /** An admin's put with a stale version leaves an agent's limits in force only if it repeats the admin's last put. */
