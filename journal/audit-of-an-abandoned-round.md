@@ -11,6 +11,8 @@ Standby that the retirement had declined showed no response.
 The explainer skips the home's messages from an ignored outcome on. `AbandonmentEvidence` then marks the pledges as the owner's view does: abandoned, refused if the answer never came, or declined with the cause `RETIRED`.
 A pledge that was withdrawn or replaced is now explained so even if the log ends before the outcome; otherwise it would have been called abandoned.
 
+The same explainer dropped an `Activate`'s lost pledges and the home's warnings, and now shows both.
+
 **Cost.** None. A bundle does not show whether an answer or a call arrived just before or just after the retirement, because the two streams have separate sequences. Such a message is explained as if it had counted.
 
 **Tests.** Four tests of `ParticipantExplanationTest` failed without the fix.

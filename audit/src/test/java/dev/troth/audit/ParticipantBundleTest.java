@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleFormat;
+import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.explain.ParticipationExplainer;
 import dev.troth.audit.export.ArchiveExporter;
 import dev.troth.audit.export.IndexedHeights;
@@ -63,6 +64,7 @@ class ParticipantBundleTest {
                 DeliveryHistory.run(Rules.VERSION_3, _ -> {}),
                 ClosingHistory.run(Rules.VERSION_4),
                 DeliveryHistory.run(Rules.VERSION_4, _ -> {}),
+                ContingencyHistory.run(),
                 DeliveryHistory.runWithUpgrades(Rules.VERSION_3))) {
             for (ScriptedOrganization participant : history.getOrganizations()) {
                 Map<String, List<Long>> index = buildIndex(participant);
@@ -88,6 +90,11 @@ class ParticipantBundleTest {
                         }
                         VerifiedParticipation verified = ParticipantVerifier.verify(history.getFederation(), file);
                         assertThat(verified.disagreements()).as(roundId).isEmpty();
+                        if (BundleVerifier.verify(history.getFederation(), history.exportRound(roundId))
+                                        .isSettled()
+                                && verified.findOutcome() != null) {
+                            assertThat(verified.isSettled()).as(roundId).isTrue();
+                        }
                         RoundExplanation explanation = ParticipationExplainer.explain(verified);
                         assertMatchesState(
                                 explanation,

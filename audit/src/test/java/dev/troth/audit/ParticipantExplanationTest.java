@@ -19,6 +19,7 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.List;
@@ -98,19 +99,7 @@ class ParticipantExplanationTest extends ScriptedHistory {
 
     @Test
     void showsTheDeclineOfStandbyAtARetirement() throws Exception {
-        Command.Builder round = createRound(ROUND_ID, 10, 10_000);
-        round.getOpenRoundBuilder().getTermsBuilder().setCapKw(10).setStandbyKw(10);
-        execute(a, round);
-        deliverMessages();
-        submitPledge(b, "committed");
-        execute(
-                b,
-                createPledge(
-                        ROUND_ID,
-                        "standby",
-                        createTerms("b:plant", 10).setStandby(true).setPricePerMwh(9)));
-        deliverMessages();
-        skipTo(10_000);
+        decideRoundWithStandby();
         retireHome();
 
         List<PledgeExplanation> pledges = explainPledges(this, ROUND_ID);
@@ -124,6 +113,36 @@ class ParticipantExplanationTest extends ScriptedHistory {
             assertThat(pledge.getEffectResponse()).isEqualTo(view.getEffectResponse());
             assertThat(pledge.getDeclineCause()).isEqualTo(view.getDeclineCause());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void settlesOnlyOnceStandbyIsCalledOrReleased(boolean isCalled) throws Exception {
+        decideRoundWithStandby();
+        assertThat(isSettled()).isFalse();
+
+        if (isCalled) {
+            Command.Builder decline = Command.newBuilder();
+            decline.getRespondToEffectBuilder().setEffectId("b:committed").setResponse(EFFECT_RESPONSE_DECLINED);
+            execute(b, decline);
+            deliverMessages();
+        } else {
+            skipTo(3 * HOUR_MILLIS);
+        }
+
+        assertThat(isSettled()).isTrue();
+    }
+
+    @Test
+    void showsTheHomesWarning() throws Exception {
+        execute(a, createRound(ROUND_ID, 10, 10_000));
+        deliverMessages();
+        submitPledge(b, "unacknowledged");
+        skipTo(10_000);
+        skipTo(2 * HOUR_MILLIS);
+
+        assertThat(explainPledges(this, ROUND_ID).getFirst().getWarning())
+                .isEqualTo(WarningReason.WARNING_REASON_UNACKNOWLEDGED);
     }
 
     @Test
@@ -149,6 +168,27 @@ class ParticipantExplanationTest extends ScriptedHistory {
             assertThatThrownBy(() -> ReceiptFiles.verify(getFederation(), Json.printUtf8(altered)))
                     .hasMessageContaining("differs from what its receipt certifies");
         }
+    }
+
+    private void decideRoundWithStandby() {
+        Command.Builder round = createRound(ROUND_ID, 10, 10_000);
+        round.getOpenRoundBuilder().getTermsBuilder().setCapKw(10).setStandbyKw(10);
+        execute(a, round);
+        deliverMessages();
+        submitPledge(b, "committed");
+        execute(
+                b,
+                createPledge(
+                        ROUND_ID,
+                        "standby",
+                        createTerms("b:plant", 10).setStandby(true).setPricePerMwh(9)));
+        deliverMessages();
+        skipTo(10_000);
+    }
+
+    private boolean isSettled() throws Exception {
+        return ParticipantVerifier.verify(getFederation(), b.exportAsParticipant(ROUND_ID))
+                .isSettled();
     }
 
     private void submitPledge(ScriptedOrganization owner, String name) {

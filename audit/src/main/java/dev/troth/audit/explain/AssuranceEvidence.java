@@ -79,13 +79,25 @@ final class AssuranceEvidence {
         explanation
                 .setAssuredKw(selection.getTotalKw(selection.solve(confirmed)))
                 .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());
+        explainWarning(
+                getPledge,
+                number -> acknowledged.get(number - 1) && !confirmed.get(number - 1)
+                        ? "its organization was unreachable or retired"
+                        : "it was not acknowledged");
+    }
+
+    /** For a participant's bundle, which has the home's warnings to it, but not what the home has received. */
+    void explainOwnWarning(IntFunction<PledgeExplanation.Builder> getPledge) {
+        explainWarning(getPledge, _ -> "it could not confirm the effect");
+    }
+
+    private void explainWarning(
+            IntFunction<PledgeExplanation.Builder> getPledge, IntFunction<String> describeUnconfirmed) {
         for (int number : warning.getUnacknowledgedNumbersList()) {
             addWarning(
                     getPledge.apply(number),
                     WarningReason.WARNING_REASON_UNACKNOWLEDGED,
-                    acknowledged.get(number - 1) && !confirmed.get(number - 1)
-                            ? "its organization was unreachable or retired"
-                            : "it was not acknowledged");
+                    describeUnconfirmed.apply(number));
         }
         for (int number : warning.getAtRiskNumbersList()) {
             addWarning(

@@ -12,6 +12,7 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 import dev.troth.audit.bundle.ProbeAnswers;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.Abandoned;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Activate;
 import dev.troth.proto.ApiError;
@@ -79,6 +80,13 @@ public final class EventDescriptions {
                     ? round + " accepted " + pledge + time
                     : round + " refused " + pledge + time + ": "
                             + answer.getRefusal().getMessage();
+        }
+        if (message.hasAbandoned()) {
+            Abandoned abandoned = message.getAbandoned();
+            return verified.sender() + " retired the home of round "
+                    + Identifiers.join(abandoned.getHomeId(), message.getRoundName()) + " at "
+                    + Times.formatTime(abandoned.getTimeMillis())
+                    + (abandoned.getOutcomeKnown() ? ", after its outcome" : ", and abandoned the round");
         }
         return message.hasOutcome()
                 ? round + " " + describeOutcome(message.getOutcome().getSummary())

@@ -97,6 +97,8 @@ public final class RoundExplainer {
         }
         if (hasAllPledges) {
             assurance.explainAssurance(explainer.explanation, explainer::getPledge);
+        } else {
+            assurance.explainOwnWarning(explainer::getPledge);
         }
         explainer.offers.forEach(explainer.explanation::addPledges);
         return explainer.explanation.setRoundId(roundId);

@@ -1,9 +1,19 @@
 package dev.troth.audit.participant;
 
+import com.google.common.collect.Iterables;
+import dev.troth.audit.PledgeOutcome;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.stream.VerifiedMessage;
+import dev.troth.proto.Activate;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.StreamMessage;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +57,46 @@ public record VerifiedParticipation(
         return sent.stream().anyMatch(verified -> verified.message().hasApplied());
     }
 
-    /** Returns whether the participant has certified its effects, or has no pledge in the outcome. */
+    /** Returns whether the participant has certified its effects and awaits no further one, or has no pledge in the outcome. */
     public boolean isSettled() {
         Outcome outcome = findOutcome();
         return outcome != null
                 && !isAbandoned()
-                && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0);
+                && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0)
+                && disagreements.isEmpty()
+(!abandonments.isEmpty() || !hasPendingEffect(outcome))(!abandonments.isEmpty() || !hasPendingEffect(outcome)) (!abandonments.isEmpty() || !hasPendingEffect(outcome));
+    }
+
+    /** Returns whether a deferred effect or a standby pledge of {@code outcome} may still be issued after the last message. */
+    private boolean hasPendingEffect(Outcome outcome) {
+        Set<Integer> pendingNumbers = PledgeOutcome.listAll(outcome.getDispositions()).stream()
+                .filter(pledge ->
+                        pledge.detail().getDeferred() || pledge.disposition() == Disposition.DISPOSITION_STANDBY)
+                .map(PledgeOutcome::number)
+                .collect(Collectors.toCollection(HashSet::new));
+        boolean answersActivation = Rules.decode(
+                        received.getFirst().message().getAnnounce().getRulesVersion())
+                .has(Feature.ACKNOWLEDGED_ACTIVATION);
+        for (VerifiedMessage verified : Iterables.concat(received, sent)) {
+            StreamMessage message = verified.message();
+            List<Integer> endedNumbers = switch (message.getKindCase()) {
+                case ACTIVATE -> answersActivation ? List.of() : listActivateNumbers(message.getActivate());
+                case ACTIVATED -> message.getActivated().getNumbersList();
+                case STANDBY_RELEASE -> message.getStandbyRelease().getNumbersList();
+                case NOTICE -> message.getNotice().getLostNumbersList();
+                case RETIREMENT_DECLINES -> message.getRetirementDeclines().getNumbersList();
+                case ACKNOWLEDGEMENT_TIMEOUT ->
+                    message.getAcknowledgementTimeout().getNumbersList();
+                case EFFECT_REPORT -> List.of(message.getEffectReport().getNumber());
+                default -> List.of();
+            };
+            endedNumbers.forEach(pendingNumbers::remove);
+        }
+        return !pendingNumbers.isEmpty();
+    }
+
+    private static List<Integer> listActivateNumbers(Activate activate) {
+        return Stream.concat(activate.getNumbersList().stream(), activate.getLostNumbersList().stream())
+                .toList();
     }
 }
