@@ -64,7 +64,7 @@ public record VerifiedParticipation(
                 && !isAbandoned()
                 && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0)
                 && disagreements.isEmpty()
-(!abandonments.isEmpty() || !hasPendingEffect(outcome))(!abandonments.isEmpty() || !hasPendingEffect(outcome)) (!abandonments.isEmpty() || !hasPendingEffect(outcome));
+                && (!abandonments.isEmpty() || !hasPendingEffect(outcome));
     }
 
     /** Returns whether a deferred effect or a standby pledge of {@code outcome} may still be issued after the last message. */
