@@ -78,9 +78,12 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
     if call.get("remaining_kw", 0) != get_total_kw(holding):
         yield f"{log.id} logged the call {call}, expected remaining_kw={get_total_kw(holding)}"
     if not (after.silent or after.timed_out or "max_kw" in log.terms):
-        highest_price = max(get_price(log, each) for each in called_ids)
-        for pledge_id in (each for each in list_certain_standby(log, after) if get_price(log, each) < highest_price):
-            yield f"{log.id} called price_per_mwh={highest_price} before the cheaper {pledge_id}"
+        for called_id, unused_id in itertools.product(called_ids, list_certain_standby(log, after)):
+            # A cheaper pledge may stay on standby if it cannot replace the dearer one, and the call restores the target.
+            can_replace = after.get_expected_kw([called_id]) + log.pledges[unused_id]["kw"] >= target_kw
+            is_needed = can_replace or after.get_expected_kw() < target_kw
+            if is_needed and get_price(log, unused_id) < get_price(log, called_id):
+                yield f"{log.id} called price_per_mwh={get_price(log, called_id)} before the cheaper {unused_id}"
 
 
 def find_served_time(history: DispatchHistory, log: RoundLog, start: float, seconds: float) -> float:
@@ -108,7 +111,9 @@ def find_missing_calls(history: DispatchHistory, log: RoundLog) -> Iterator[str]
             state.members == later.members and get_total_kw(state.solve_without(silent_ids)) < log.terms["target_kw"]
         )
         # Under `max_kw`, a call waits for a round trip, which an outage of an owner lengthens.
-        may_wait = "max_kw" in log.terms and history.list_faults(log.terms["audience"], time, due_time)
+        # A conditional pledge waits for an overdue owner too.
+        reads_freshness = "max_kw" in log.terms or any("condition" in log.pledges[each] for each in state.standby)
+        may_wait = reads_freshness and history.list_faults(log.terms["audience"], time, due_time)
         if is_needed and unused_ids and not may_wait:
             yield f"{log.id} misses its target at {time:.3f} without the silent {silent_ids}, but did not call {unused_ids}"
 

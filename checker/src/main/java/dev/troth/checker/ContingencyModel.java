@@ -17,6 +17,7 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.StandbyCall;
 import dev.troth.protocol.json.Json;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -47,6 +49,8 @@ final class ContingencyModel {
     private final RoundTerms terms;
     private final Violations violations;
     private boolean standDownReported;
+    /** The block time of the last event that cancelled or silenced an effect. */
+    private long lossMillis;
 
     ContingencyModel(RoundModel round, Violations violations) {
         this.round = round;
@@ -56,6 +60,13 @@ final class ContingencyModel {
 
     void apply(RoundEvent event, long timeMillis) {
         changeMillis = timeMillis;
+        if (event.hasDecided()
+                || event.hasAcknowledgementOverdue()
+                || event.hasAcknowledgementTimedOut()
+                || event.hasParticipantRetired()
+                || Terms.isCancelling(event.getEffectReported().getResponse())) {
+            lossMillis = timeMillis;
+        }
         switch (event.getKindCase()) {
             case OFFER_ANSWERED -> {
                 if (event.getOfferAnswered().hasNumber()) {
@@ -99,21 +110,70 @@ final class ContingencyModel {
 
     /** Returns whether a call under {@code max_kw}, and so the notice, can be waiting for the answer to a probe. */
     boolean awaitsStandbyOwner(HomeModel home) {
-        return terms.getMaxKw() != 0
-                && terms.getStandbyKw() != 0
-                && round.pledges.stream()
-                        .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
-                && canCall(home.timeMillis)
-                && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw();
+        return awaitsOverdueOwner(home)
+                || (terms.getMaxKw() != 0
+                        && terms.getStandbyKw() != 0
+                        && round.pledges.stream()
+                                .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
+                        && canCall(home.timeMillis)
+                        && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw());
     }
 
     /** Returns whether the wait of {@link #awaitsStandbyOwner} will end, by an answer or a timeout. */
     boolean probesStandbyOwner(HomeModel home) {
-        return awaitsStandbyOwner(home)
+        return awaitsOverdueOwner(home)
+                || (awaitsStandbyOwner(home)
+                        && round.pledges.stream()
+                                .anyMatch(pledge -> pledge.isCallable()
+                                        && home.probes.isAwaited(pledge.organizationId)
+                                        && home.probes.hasUnansweredProbe(pledge.organizationId)));
+    }
+
+    /** Since version 5, a call may wait a bounded time for an owner whose answer could improve it. */
+    private boolean awaitsOverdueOwner(HomeModel home) {
+        return round.blockVersion.includesVersion5()
+                && home.timeMillis < lossMillis + MAX_SILENCE_MILLIS
+                && round.pledges.stream().anyMatch(HomePledge::isCallable)
                 && round.pledges.stream()
-                        .anyMatch(pledge -> pledge.isCallable()
-                                && home.probes.isAwaited(pledge.organizationId)
-                                && home.probes.hasUnansweredProbe(pledge.organizationId));
+                        .anyMatch(pledge -> (pledge.isCallable() || (pledge.isCommitted() && !pledge.reported))
+                                && home.probes
+                                        .getEvidence(pledge.organizationId)
+                                        .getOverdue())
+                && canCall(home.timeMillis)
+                && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw();
+    }
+
+    /** Returns the call that the definition gives now, if no owner is silent or overdue and the calls can be listed. */
+    private Optional<long[]> findDefinedCall() {
+        ClosingModel closing = round.closing;
+        if (closing == null
+                || !round.blockVersion.includesVersion5()
+                || !findSilentOwnerIds().isEmpty()
+                || !findUnreachableOwnerIds().isEmpty()
+                || round.pledges.stream().anyMatch(pledge -> closing.isOverdue(pledge.organizationId))) {
+            return Optional.empty();
+        }
+        RoundSolver solver = round.getSolver();
+        long[] liveKw = round.pledges.stream()
+                .mapToLong(pledge -> pledge.isLive() ? pledge.committedKw : 0)
+                .toArray();
+        long[] expectedKw = round.pledges.stream()
+                .mapToLong(pledge -> isExpected(pledge) ? pledge.committedKw : 0)
+                .toArray();
+        return new StandbyOracle(
+                        terms,
+                        solver.offers,
+                        solver.conditions,
+                        liveKw,
+                        expectedKw,
+                        solver.select(HomePledge::isCallable))
+                .findCall();
+    }
+
+    private boolean preventsStandDown(long[] callKw) {
+        Map<Integer, Long> kwByIndex = new HashMap<>();
+        SelectionOracle.selectCalled(callKw).stream().forEach(index -> kwByIndex.put(index, callKw[index]));
+        return round.getSolver().sumRemainingKwAfter(kwByIndex) >= terms.getRequiredKw();
     }
 
     private void checkAccepted(Offer offer) {
@@ -170,6 +230,18 @@ final class ContingencyModel {
             violations.add(STANDBY, "round %s called at %d, too late or without a shortfall", round.id, timeMillis);
         }
         boolean hasAlternative = canAvoidOverdueOwners(timeMillis);
+        long[] callKw = new long[round.pledges.size()];
+        for (int position = 0; position < called.size(); position++) {
+            callKw[called.get(position).number - 1] = call.getCalledKw(position);
+        }
+        findDefinedCall()
+                .filter(definedKw -> !Arrays.equals(definedKw, callKw))
+                .ifPresent(definedKw -> violations.add(
+                        STANDBY,
+                        "round %s called %s kW, but the merit order calls %s",
+                        round.id,
+                        Arrays.toString(callKw),
+                        Arrays.toString(definedKw)));
         for (int position = 0; position < called.size(); position++) {
             HomePledge pledge = called.get(position);
             pledge.disposition = DISPOSITION_COMMITTED;
@@ -199,6 +271,7 @@ final class ContingencyModel {
                                 pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
                         >= terms.getTargetKw()
                 || (terms.getMaxKw() == 0
+                        && !round.blockVersion.includesVersion5()
                         && streamUnconditionalStandby()
                                 .anyMatch(pledge -> createCallOrder().compare(pledge, last) < 0))) {
             violations.add(STANDBY, "round %s called %s needlessly or out of merit order", round.id, last.getId());
@@ -242,13 +315,16 @@ final class ContingencyModel {
             }
         }
         Set<String> silentIds = findSilentOwnerIds();
+        Predicate<HomePledge> isKnownOverdue = pledge ->
+                round.blockVersion.includesVersion5() && !pledge.reported && closing.isOverdue(pledge.organizationId);
         called.stream()
                 .collect(Collectors.groupingBy(pledge -> pledge.organizationId))
                 .forEach((ownerId, own) -> {
                     BitSet supported = round.getSolver()
                             .solveCalled(pledge -> expected.get(pledge.number - 1)
                                     && (pledge.organizationId.equals(ownerId)
-                                            || !silentIds.contains(pledge.organizationId)));
+                                            || !(silentIds.contains(pledge.organizationId)
+                                                    || isKnownOverdue.test(pledge))));
                     if (!own.stream().allMatch(pledge -> supported.get(pledge.number - 1))) {
                         violations.add(
                                 STANDBY,
@@ -288,8 +364,13 @@ final class ContingencyModel {
     }
 
     private void applyStandDown(StandDown order, long timeMillis) {
-        boolean hasCause =
-                !order.getEndedBy().isEmpty() || (canCancel(timeMillis) && sumRemainingKw() < terms.getRequiredKw());
+        boolean hasCause = !order.getEndedBy().isEmpty()
+                || (canCancel(timeMillis)
+                        && sumRemainingKw() < terms.getRequiredKw()
+                        && !(canCall(timeMillis)
+                                && findDefinedCall()
+                                        .filter(this::preventsStandDown)
+                                        .isPresent()));
         if (!hasCause
                 || order.getAtMillis() < timeMillis
                 || order.getAtMillis()
@@ -357,10 +438,11 @@ final class ContingencyModel {
     }
 
     private BitSet solveExpected() {
-        return round.getSolver()
-                .solveCalled(pledge -> pledge.isLive()
-                        && (pledge.reported || !pledge.silent)
-                        && (pledge.activated || !pledge.deferred));
+        return round.getSolver().solveCalled(ContingencyModel::isExpected);
+    }
+
+    private static boolean isExpected(HomePledge pledge) {
+        return pledge.isLive() && (pledge.reported || !pledge.silent) && (pledge.activated || !pledge.deferred);
     }
 
     private long sumRemainingKw() {

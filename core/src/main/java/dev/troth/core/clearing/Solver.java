@@ -83,6 +83,12 @@ public final class Solver {
         return new StandbyOrder(graph);
     }
 
+    /** Requires a round with a cap. */
+    public StandbySelection createStandbySelection(
+            Selection committed, BitSet live, BitSet expected, List<BitSet> silentOwnerPledges) {
+        return new StandbySelection(graph, terms, committed, live, expected, silentOwnerPledges);
+    }
+
     /** Returns the pledged kW of the {@code members} whose product is the round's. */
     public long getTotalKw(BitSet members) {
         long totalKw = 0;

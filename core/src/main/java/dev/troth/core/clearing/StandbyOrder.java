@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Chooses the standby pledges of a capped round, and those of them that a call commits. No method changes an argument. */
+/** Chooses the standby pledges of a capped round, and those of them that a call of rules version 4 commits. No method changes an argument. */
 public final class StandbyOrder {
     /** A cheap pledge can exclude the one that fits {@code max_kw}, so a call may skip any of this many first ones. */
     private static final int MAX_SKIPPED_COUNT = 8;
@@ -93,7 +93,7 @@ public final class StandbyOrder {
     }
 
     /** Returns the pledges that hold without those of any silent owner but their own. */
-    private BitSet findSupported(long[] amountsKw, List<BitSet> silentOwnerPledges) {
+    BitSet findSupported(long[] amountsKw, List<BitSet> silentOwnerPledges) {
         long[] responsiveKw = amountsKw.clone();
         silentOwnerPledges.forEach(own -> own.stream().forEach(index -> responsiveKw[index] = 0));
         BitSet supported = solve(responsiveKw).getMembers();

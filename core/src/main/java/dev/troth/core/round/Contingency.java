@@ -4,9 +4,14 @@ import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.probe.Freshness;
+import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.ContingencyRow;
 import dev.troth.proto.DispositionDetail;
@@ -33,6 +38,7 @@ final class Contingency {
     private boolean standDownReported;
     private long callableKw;
     private long calledKw;
+    private long lossMillis;
 
     Contingency(ContingencyRow row) {
         retained = PledgeSets.decode(row.getRetained());
@@ -45,6 +51,7 @@ final class Contingency {
         standDownReported = row.getStandDownReported();
         callableKw = row.getCallableKw();
         calledKw = row.getCalledKw();
+        lossMillis = row.getLossMillis();
     }
 
     /** Returns whether a round with {@code terms} has this state from {@code event} on. */
@@ -55,7 +62,7 @@ final class Contingency {
     }
 
     /** Requires that {@code round} has applied {@code event} to its other state. */
-    void applyEvent(RoundActor round, RoundEvent event, long timeMillis) {
+    void applyEvent(RoundActor round, RoundEvent event, Rules blockRules, long timeMillis) {
         switch (event.getKindCase()) {
             case DECIDED -> {
                 int count = round.getPledges().size();
@@ -102,6 +109,14 @@ final class Contingency {
         if (callable.isEmpty() && round.getTerms().getAcknowledgeWithinMillis() == 0) {
             awaited.clear();
         }
+        if (blockRules.has(Feature.STANDBY_SEARCH)) {
+            trackLoss(event, timeMillis);
+        }
+    }
+
+    /** Returns 0 if no effect was lost or fell silent since the last notice. */
+    long getLossMillis() {
+        return lossMillis;
     }
 
     /** Returns whether the round cannot settle yet. */
@@ -153,7 +168,8 @@ final class Contingency {
                 .addAllDispatches(awaited.toRows())
                 .setStandDownReported(standDownReported)
                 .setCallableKw(callableKw)
-                .setCalledKw(calledKw);
+                .setCalledKw(calledKw)
+                .setLossMillis(lossMillis);
         return (standDown == null ? row : row.setStandDown(standDown)).build();
     }
 
@@ -190,6 +206,21 @@ final class Contingency {
             round.requestEvaluation(timeMillis + WarningRules.getUpdateDelayMillis(round));
         }
         silent.clear(index);
+    }
+
+    /** A further loss does not prolong a wait, or a series of declines would withhold their notice. */
+    private void trackLoss(RoundEvent event, long timeMillis) {
+        boolean isLoss = switch (event.getKindCase()) {
+            case DECIDED -> !silent.isEmpty();
+            case EFFECT_REPORTED -> event.getEffectReported().getResponse() != EFFECT_RESPONSE_ACKNOWLEDGED;
+            case ACKNOWLEDGEMENT_OVERDUE, ACKNOWLEDGEMENT_TIMED_OUT, PARTICIPANT_RETIRED -> true;
+            default -> false;
+        };
+        if (event.hasNoticeSent() || callable.isEmpty()) {
+            lossMillis = 0;
+        } else if (isLoss && timeMillis > lossMillis + AcknowledgementTimeout.MAX_MILLIS + Freshness.TOLERANCE_MILLIS) {
+            lossMillis = timeMillis;
+        }
     }
 
     private void markSilent(PledgeNumbers numbers) {

@@ -5,13 +5,16 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.clearing.Solver;
 import dev.troth.core.clearing.StandbyOrder;
+import dev.troth.core.clearing.StandbySelection;
 import dev.troth.core.closing.ClosingEvaluation;
 import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.DispatchRow;
 import dev.troth.proto.PledgeNumbers;
@@ -35,6 +38,7 @@ final class ContingencyRules {
     private final RoundTerms terms;
     private final Contingency state;
     private final HomeContext home;
+    private final boolean usesSearch;
 
     /** Set by {@link #decideNextEvent}. */
     private boolean awaitsOwners;
@@ -44,6 +48,7 @@ final class ContingencyRules {
         this.state = state;
         this.home = home;
         terms = round.getTerms();
+        usesSearch = home.blockRules().has(Feature.STANDBY_SEARCH);
     }
 
     /** Returns the next event of these rules or of {@link DecidedEvaluation}, or null. */
@@ -70,7 +75,10 @@ final class ContingencyRules {
         if (readsFreshness() && decideCallOrStandDown() == null && awaitsOwners) {
             long probeMillis = home.nowMillis() + DecidedEvaluation.PROBE_INTERVAL_MILLIS;
             untilMillis = untilMillis > home.nowMillis() ? Math.min(untilMillis, probeMillis) : probeMillis;
-            BitSet owners = round.getPledges().findOwners(state.getCallable());
+            if (getOverdueWaitEndMillis() > home.nowMillis()) {
+                untilMillis = Math.min(untilMillis, getOverdueWaitEndMillis());
+            }
+            BitSet owners = PledgeSets.unite(round.getPledges().findOwners(state.getCallable()), findOverdueOwners());
             for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
                 String ownerId = round.getOrganizationId(owner);
                 probes.requestProbeSince(ownerId, home.nowMillis() - DecidedEvaluation.PROBE_INTERVAL_MILLIS + 1);
@@ -127,14 +135,27 @@ final class ContingencyRules {
         BitSet live =
                 PledgeSets.subtract(committed.getMembers(), round.getPledges().selectDeclined());
         BitSet overdueOwners = findOverdueOwners();
-        StandbyCall call = mayCall ? selectCall(committed, live, overdueOwners) : null;
+        BitSet omittedOwners = terms.getMaxKw() == 0 ? new BitSet(0) : overdueOwners;
+        BitSet unsupportiveOwners = usesSearch ? overdueOwners : new BitSet(0);
+        StandbyCall call = mayCall ? selectCall(committed, live, omittedOwners, unsupportiveOwners) : null;
         long remainingKw = call == null ? committed.getTotalKw(committed.solve(live)) : call.getRemainingKw();
-        if (!overdueOwners.isEmpty() && (call == null || remainingKw < terms.getRequiredKw())) {
+        if (!omittedOwners.isEmpty() && (call == null || remainingKw < terms.getRequiredKw())) {
             // An owner is overdue after a pause of a second, which must cause neither a notice nor a stand-down.
-            StandbyCall callOfAll = selectCall(committed, live, new BitSet(0));
+            StandbyCall callOfAll = selectCall(committed, live, new BitSet(0), unsupportiveOwners);
             remainingKw = callOfAll == null ? remainingKw : Math.max(remainingKw, callOfAll.getRemainingKw());
             // A call that misses required_kw could leave too little of max_kw for the overdue owners.
             call = call == null || mayStandDown ? callOfAll : call;
+        }
+        if (!unsupportiveOwners.isEmpty() && home.nowMillis() < getOverdueWaitEndMillis()) {
+            // A call, a notice and a stand-down are final, so they wait if an answer would allow a better call.
+            StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
+            long currentKw = call == null ? remainingKw : call.getRemainingKw();
+            awaitsOwners = callIfAnswered != null
+                    && currentKw < Math.min(terms.getTargetKw(), callIfAnswered.getRemainingKw())
+                    && (!mayStandDown || callIfAnswered.getRemainingKw() >= terms.getRequiredKw());
+            if (awaitsOwners) {
+                return null;
+            }
         }
         if (mayStandDown && remainingKw < terms.getRequiredKw()) {
             return RoundEvent.newBuilder()
@@ -144,6 +165,7 @@ final class ContingencyRules {
                             .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()));
         }
         awaitsOwners = call != null
+                && terms.getMaxKw() != 0
                 && readsFreshness()
                 && home.nowMillis() < getCallLimitMillis() - Freshness.TOLERANCE_MILLIS
                 && PledgeSets.subtract(
@@ -154,9 +176,13 @@ final class ContingencyRules {
         return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
     }
 
-    /** A called pledge counts toward {@code max_kw} permanently, so a call of a stopped owner could exclude all others. */
+    /**
+     * A called pledge counts toward {@code max_kw} permanently, so a call of a stopped owner could exclude all others.
+     * Without {@code max_kw}, freshness only tells on which pledges a condition may rest.
+     */
     private boolean readsFreshness() {
-        return terms.getMaxKw() != 0
+        return (terms.getMaxKw() != 0
+                        || (usesSearch && state.getCallable().stream().anyMatch(round.getPledges()::isConditional)))
                 && terms.getConfirmFirmPledges()
                 && !state.getCallable().isEmpty()
                 && canCall();
@@ -169,31 +195,73 @@ final class ContingencyRules {
     private BitSet findOverdueOwners() {
         return readsFreshness()
                 ? PledgeSets.filter(
-                        round.getPledges().findOwners(state.getCallable()),
+                        round.getPledges().findOwners(usesSearch ? selectUnreported() : state.getCallable()),
                         owner -> home.freshness().isOverdue(round.getOrganizationId(owner)))
                 : new BitSet(0);
     }
 
-    /** A silent effect does not count toward the target. It counts toward {@code max_kw}, because its plant may act. */
-    private @Nullable StandbyCall selectCall(Selection committed, BitSet live, BitSet omittedOwners) {
+    /** Returns the callable pledges, and the effects that their owners have not reported. */
+    private BitSet selectUnreported() {
+        AcceptedPledges pledges = round.getPledges();
+        return PledgeSets.unite(
+                state.getCallable(),
+                PledgeSets.select(
+                        pledges.size(),
+                        index -> round.getCommittedKw(index) > 0
+                                && pledges.getState(index).getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED));
+    }
+
+    /** The wait uses at most half of the time in which a stand-down or a call is still possible. */
+    private long getOverdueWaitEndMillis() {
+        long lossMillis = state.getLossMillis();
+        long standDownLimitMillis = terms.getWindow().getStartMillis() - Limits.STAND_DOWN_LEAD_MILLIS;
+        long limitMillis = terms.getRequiredKw() != 0 && lossMillis <= standDownLimitMillis
+                ? Math.min(standDownLimitMillis, getCallLimitMillis())
+                : getCallLimitMillis();
+        return lossMillis == 0
+                ? 0
+                : lossMillis + Math.min(getSilenceMillis(lossMillis), (limitMillis - lossMillis) / 2);
+    }
+
+    private long getSilenceMillis(long sinceMillis) {
+        return Math.clamp(
+                (terms.getWindow().getStartMillis() - sinceMillis) / 2,
+                MIN_SILENCE_MILLIS,
+                AcknowledgementTimeout.MAX_MILLIS);
+    }
+
+    /**
+     * A silent effect does not count toward the target. It counts toward {@code max_kw}, because its plant may act.
+     *
+     * @param unsupportiveOwners the owners on whose unreported pledges no other owner's call may rest
+     */
+    private @Nullable StandbyCall selectCall(
+            Selection committed, BitSet live, BitSet omittedOwners, BitSet unsupportiveOwners) {
         BitSet expected = PledgeSets.subtract(
                 live, PledgeSets.unite(state.getSilent(), round.getSettlement().getDeferred()));
         if (committed.getTotalKw(committed.solve(expected)) >= terms.getTargetKw()) {
             return null;
         }
-        StandbyOrder standby =
-                round.getPledges().compileSolver(terms, round.getRules()).createStandbyOrder();
+        AcceptedPledges pledges = round.getPledges();
+        Solver solver = pledges.compileSolver(terms, round.getRules());
+        StandbyOrder standby = solver.createStandbyOrder();
         BitSet silentOwners = findSilentOwners();
-        List<BitSet> silentOwnerPledges = silentOwners.stream()
-                .mapToObj(ownerIndex -> round.getPledges().selectByOwner(owner -> owner == ownerIndex))
+        BitSet unreported = unsupportiveOwners.isEmpty() ? new BitSet(0) : selectUnreported();
+        List<BitSet> silentOwnerPledges = PledgeSets.unite(silentOwners, unsupportiveOwners).stream()
+                .mapToObj(ownerIndex -> {
+                    BitSet own = pledges.selectByOwner(owner -> owner == ownerIndex);
+                    return silentOwners.get(ownerIndex) ? own : PledgeSets.intersect(own, unreported);
+                })
                 .toList();
-        SortedMap<Integer, Long> calledKw = standby.selectCall(
-                committed,
-                live,
-                expected,
-                sortCallable(standby, silentOwners, omittedOwners),
-                silentOwnerPledges,
-                terms);
+        int[] order = sortCallable(standby, silentOwners, omittedOwners);
+        SortedMap<Integer, Long> calledKw;
+        if (usesSearch) {
+            StandbySelection selection = solver.createStandbySelection(committed, live, expected, silentOwnerPledges);
+            calledKw = selection.selectCall(order);
+            home.searchSteps().accept(selection.getStepCount());
+        } else {
+            calledKw = standby.selectCall(committed, live, expected, order, silentOwnerPledges, terms);
+        }
         if (calledKw.isEmpty()) {
             return null;
         }
@@ -254,10 +322,7 @@ final class ContingencyRules {
     private long getTimeoutMillis(DispatchRow dispatch) {
         long timeoutMillis = terms.getAcknowledgeWithinMillis() != 0
                 ? terms.getAcknowledgeWithinMillis() + Limits.DELIVERY_MARGIN_MILLIS
-                : Math.clamp(
-                        (terms.getWindow().getStartMillis() - dispatch.getTimeMillis()) / 2,
-                        MIN_SILENCE_MILLIS,
-                        AcknowledgementTimeout.MAX_MILLIS);
+                : getSilenceMillis(dispatch.getTimeMillis());
         return dispatch.getTimeMillis()
                 + timeoutMillis
                 + Math.max(0, home.skippedMillis() - dispatch.getSkippedMillis());

@@ -2,6 +2,7 @@ package dev.troth.core.clearing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
@@ -81,10 +82,16 @@ class CapSearchTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void exceedsSomeExactCapsOver1000PledgesWithRandomConditions() {
+    void fitsExactCapsOver1000PledgesWithRandomConditions() {
         assertThat(LongStream.range(0, 4))
-                .anyMatch(seed -> !new PlantedRound(seed, 100, 10, 100).fitsExactCap(Rules.NEWEST));
+                .allMatch(seed -> new PlantedRound(seed, 100, 10, 100).fitsExactCap(Rules.NEWEST));
+    }
+
+    /** Expected failure: the round is built around a subset that fits. */
+    @Test
+    @Tag("known-issue")
+    void exceedsAnExactCapOver300PledgesThatRequireAmountsOfResources() {
+        assertThat(new PlantedRound(10, 10, 30, 100).fitsExactCap(Rules.NEWEST)).isFalse();
     }
 
     /** Every second pledge has 1 kW more than {@code kw}. The prices ascend. */
@@ -129,6 +136,8 @@ class CapSearchTest {
                 .setTargetKw(capKw)
                 .setCapKw(capKw)
                 .build();
-        return Solver.compile(terms, rules, pledges).select(all, all, rules).getTotalKw();
+        Solver solver = Solver.compile(terms, rules, pledges);
+        return TestPledges.applyCap(solver, rules.has(Feature.MERIT_ORDER_SEARCH) ? solver.solve(all) : all, rules)
+                .getTotalKw();
     }
 }

@@ -83,7 +83,7 @@ public final class PlantedRound {
                         .build(),
                 rules,
                 pledges);
-        BitSet called = solver.select(solver.solve(all), all, rules).getMembers();
+        BitSet called = TestPledges.applyCap(solver, solver.solve(all), rules).getMembers();
         return solver.getTotalKw(called) == plantedKw && solver.solve(called).equals(called);
     }
 }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StandbyOrderTest {
@@ -50,10 +49,9 @@ class StandbyOrderTest {
         }
     }
 
-    /** Expected failure: the last pledge alone restores the target. */
-    @Tag("known-issue")
+    /** The last pledge alone restores the target. */
     @Test
-    void missesAFitThatOmitsNineCheaperPledges() {
+    void onlyVersion4MissesAFitThatOmitsNineCheaperPledges() {
         List<Candidate> pledges = IntStream.range(0, 10)
                 .mapToObj(index -> new Candidate(
                         "a:pledge" + index,
@@ -74,6 +72,9 @@ class StandbyOrderTest {
                 solver.createStandbyOrder().selectCall(committed, new BitSet(), new BitSet(), order, List.of(), terms);
 
         assertThat(call.values()).containsExactly(90L, 90L, 90L, 90L);
+        assertThat(solver.createStandbySelection(committed, new BitSet(), new BitSet(), List.of())
+                        .selectCall(order))
+                .isEqualTo(Map.of(9, 400L));
     }
 
     private static Candidate drawPledge(SplittableRandom random, int index, int pledgeCount) {

@@ -1,5 +1,6 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
@@ -37,6 +38,15 @@ final class TestPledges {
     static Solver compileCapped(List<Candidate> pledges, long targetKw, long capKw) {
         return Solver.compile(
                 RoundTerms.newBuilder().setTargetKw(targetKw).setCapKw(capKw).build(), Rules.VERSION_1, pledges);
+    }
+
+    /** Runs the cap rule of {@code rules}, with every pledge confirmed. */
+    static Selection applyCap(Solver solver, BitSet holding, Rules rules) {
+        if (!rules.has(Feature.MERIT_ORDER_SEARCH)) {
+            return solver.select(holding, holding, rules);
+        }
+        MeritSelection merit = solver.createMeritSelection(holding, List.of(), holding, holding);
+        return merit.trimToCap(holding, merit.findCheapest());
     }
 
     static BitSet selectAll(int count) {

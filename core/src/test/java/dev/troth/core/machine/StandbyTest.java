@@ -4,6 +4,7 @@ import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
@@ -276,6 +277,92 @@ class StandbyTest extends ContingencyScenario {
 
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter");
+    }
+
+    @Test
+    void waitsForABrieflyPausedOwnerWhoseStandbyAloneRestoresTheTarget() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 63_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 64_000);
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter");
+    }
+
+    @Test
+    void endsTheWaitForAStoppedOwnerAfter15Seconds() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 80_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 75_500);
+
+        assertThat(getPledge("west:diesel").getEffectIssued()).isTrue();
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).contains("east:hydro");
+    }
+
+    @Test
+    void callsNoPledgeThatRequiresAnOverdueOwnerUntilThatAnswers() {
+        putResources(800, "home:plant", "west:peaker", "north:battery");
+        openRound(ROUND, createCappedTerms().setStandbyKw(800).setMaxKw(800));
+        submitAccepted(ROUND, "plant", createFirm("home:plant", 800));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("west:peaker", 400)
+                        .setPricePerMwh(20)
+                        .setStandby(true)
+                        .setCondition(Condition.newBuilder().setRequiresResource("north:battery")));
+        submitAccepted(
+                ROUND,
+                "battery",
+                createFirm("north:battery", 400).setPricePerMwh(30).setStandby(true));
+        federation.runUntil(DEADLINE + 2_000);
+        federation.pause("north", DEADLINE + 60_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "home:plant");
+        federation.runUntil(DEADLINE + 59_000);
+
+        assertThat(listEffects("west")).isEmpty();
+        federation.runUntil(DEADLINE + 61_000);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "north:battery");
+        federation.runUntil(DEADLINE + 80_000);
+        assertThat(listEffects("west")).hasSize(1);
+    }
+
+    @Test
+    void lowersTheCheaperOfTwoDivisiblePledgesToPreventAStandDown() {
+        putResource("east:plant", createResourceTerms(400).setZone("north"));
+        putResource("east:factory", createResourceTerms(400).setZone("north"));
+        putResource("west:battery", createResourceTerms(200).setZone("south"));
+        putResource("west:peaker", createResourceTerms(300).setZone("north"));
+        openRound(ROUND, createCappedTerms().setStandbyKw(500).setMaxKw(800).setRequiredKw(800));
+        Condition.Builder zoneTotal = Condition.newBuilder();
+        zoneTotal.getZoneTotalAtLeastBuilder().setZone("north").setKw(700);
+        submitAccepted(ROUND, "plant", createFirm("east:plant", 400));
+        submitAccepted(ROUND, "factory", createFirm("east:factory", 400).setCondition(zoneTotal));
+        submitAccepted(
+                ROUND,
+                "battery",
+                createFirm("west:battery", 200).setMinKw(10).setPricePerMwh(20).setStandby(true));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("west:peaker", 300).setMinKw(50).setPricePerMwh(30).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:plant", "east:factory");
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:plant");
+        federation.runFor(500);
+
+        assertThat(getRound(ROUND).hasStandDown()).isFalse();
+        assertThat(listEffects("west")).extracting(Effect::getKw).containsExactly(100L, 300L);
     }
 
     @Test

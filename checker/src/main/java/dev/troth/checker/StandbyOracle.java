@@ -1,0 +1,113 @@
+package dev.troth.checker;
+
+import dev.troth.proto.Offer;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the standby call of rules version 5 by listing every call, for a round in which no owner is silent or overdue.
+ * It shares no code with the home's search. Amounts are by pledge index, which is the number minus 1.
+ */
+public final class StandbyOracle {
+    private static final long MAX_CALL_COUNT = 20_000;
+
+    private final RoundTerms terms;
+    private final List<Offer> offers;
+    private final ConditionOracle conditions;
+    private final long[] liveKw;
+    private final long[] expectedKw;
+    /** The most expensive first. */
+    private final int[] callable;
+
+    private long[] bestKw;
+    private long bestTotalKw = -1;
+
+    /**
+     * @param liveKw the effects that count toward {@code max_kw} if their conditions hold
+     * @param expectedKw those of them that count toward the target
+     */
+    public StandbyOracle(
+            RoundTerms terms,
+            List<Offer> offers,
+            Map<String, Integer> indexesById,
+            long[] liveKw,
+            long[] expectedKw,
+            BitSet callable) {
+        this(
+                terms,
+                offers,
+                new ConditionOracle(terms, new RulesVersion(5), offers, indexesById),
+                liveKw,
+                expectedKw,
+                callable);
+    }
+
+    StandbyOracle(
+            RoundTerms terms,
+            List<Offer> offers,
+            ConditionOracle conditions,
+            long[] liveKw,
+            long[] expectedKw,
+            BitSet callable) {
+        this.terms = terms;
+        this.offers = offers;
+        this.conditions = conditions;
+        this.liveKw = liveKw;
+        this.expectedKw = expectedKw;
+        this.callable = MeritOrderOracle.sortMostExpensiveFirst(offers, conditions, callable);
+        bestKw = new long[offers.size()];
+    }
+
+    /** Returns the called amounts, which are all 0 if no call adds power, or nothing if there are too many calls to list. */
+    public Optional<long[]> findCall() {
+        double callCount = Arrays.stream(callable)
+                .mapToDouble(index -> getTerms(index).getKw() - Terms.getMinKw(getTerms(index)) + 2)
+                .reduce(Math.max(1, offers.size() / 16), (first, second) -> first * second);
+        if (callCount > MAX_CALL_COUNT) {
+            return Optional.empty();
+        }
+        visitCalls(0, new long[offers.size()]);
+        return Optional.of(bestKw);
+    }
+
+    /** Visits the calls from the cheapest up, so the first of equal totals is the result. */
+    private void visitCalls(int position, long[] callKw) {
+        if (position < callable.length) {
+            PledgeTerms pledge = getTerms(callable[position]);
+            for (long kw = 0; kw <= pledge.getKw(); kw = Math.max(kw + 1, Terms.getMinKw(pledge))) {
+                callKw[callable[position]] = kw;
+                visitCalls(position + 1, callKw);
+            }
+            return;
+        }
+        long[] holdingKw = solveWith(expectedKw, callKw);
+        long totalKw = Math.min(terms.getTargetKw(), sumKw(holdingKw));
+        if (totalKw > bestTotalKw
+                && Arrays.stream(callable).allMatch(index -> holdingKw[index] == callKw[index])
+                && (terms.getMaxKw() == 0 || sumKw(solveWith(liveKw, callKw)) <= terms.getMaxKw())) {
+            bestTotalKw = totalKw;
+            bestKw = callKw.clone();
+        }
+    }
+
+    private long[] solveWith(long[] baseKw, long[] callKw) {
+        long[] amountsKw = new long[baseKw.length];
+        Arrays.setAll(amountsKw, index -> baseKw[index] + callKw[index]);
+        BitSet holding = conditions.solve(SelectionOracle.selectCalled(amountsKw), index -> amountsKw[index]);
+        Arrays.setAll(amountsKw, index -> holding.get(index) ? amountsKw[index] : 0);
+        return amountsKw;
+    }
+
+    private long sumKw(long[] amountsKw) {
+        return conditions.getTotalKw(SelectionOracle.selectCalled(amountsKw), index -> amountsKw[index]);
+    }
+
+    private PledgeTerms getTerms(int index) {
+        return offers.get(index).getTerms();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.troth.core.clearing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.checker.StandbyOracle;
+import dev.troth.core.closing.SmallRound;
+import dev.troth.proto.PledgeTerms;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StandbySelectionTest {
+    private static final int ROUND_COUNT = Integer.getInteger("troth.selection.rounds", 10_000);
+
+    @Test
+    void agreesWithTheEnumerationOfSmallCalls() {
+        assertThat(LongStream.range(0, ROUND_COUNT)
+                        .parallel()
+                        .filter(seed -> departsFromOracle(seed, /* usesVersion4= */ false)))
+                .isEmpty();
+    }
+
+    @Test
+    void theOracleRejectsTheCallsOfVersion4() {
+        assertThat(LongStream.range(0, 2_000).filter(seed -> departsFromOracle(seed, /* usesVersion4= */ true)))
+                .hasSizeGreaterThan(10);
+    }
+
+    /** A random part of a round is committed, of which some effects are declined or silent. The rest is on standby. */
+    private static boolean departsFromOracle(long seed, boolean usesVersion4) {
+        var round = new SmallRound(seed, 3, 9, 9);
+        var random = new SplittableRandom(~seed);
+        Solver solver = round.compileSolver();
+        int count = round.offers.size();
+        BitSet members = solver.solve(PledgeSets.select(count, _ -> random.nextBoolean()));
+        Selection committed =
+                solver.restoreSelection(count, index -> members.get(index) ? solver.getPledgedKw(index) : 0);
+        BitSet live = PledgeSets.filter(members, _ -> random.nextInt(3) != 0);
+        BitSet expected = PledgeSets.filter(live, _ -> random.nextInt(5) != 0);
+        BitSet callable = PledgeSets.select(count, index -> !members.get(index) && solver.getCountedKw(index) > 0);
+        if (committed.getTotalKw(committed.solve(expected)) >= round.terms.getTargetKw()) {
+            return false;
+        }
+        StandbyOrder standby = solver.createStandbyOrder();
+        int[] order = standby.sortByMerit(callable);
+        Map<Integer, Long> call = usesVersion4
+                ? standby.selectCall(committed, live, expected, order, List.of(), round.terms)
+                : solver.createStandbySelection(committed, live, expected, List.of())
+                        .selectCall(order);
+        long[] callKw = new long[count];
+        call.forEach((index, kw) -> callKw[index] = kw);
+        return new StandbyOracle(
+                        round.terms,
+                        round.offers,
+                        round.mapIndexesById(),
+                        listKw(round, live),
+                        listKw(round, expected),
+                        callable)
+                .findCall()
+                .filter(oracleKw -> !Arrays.equals(oracleKw, callKw))
+                .isPresent();
+    }
+
+    private static long[] listKw(SmallRound round, BitSet members) {
+        long[] amountsKw = new long[round.offers.size()];
+        for (int index : members.stream().toArray()) {
+            PledgeTerms terms = round.offers.get(index).getTerms();
+            amountsKw[index] = terms.getKw();
+        }
+        return amountsKw;
+    }
+}

@@ -1,0 +1,34 @@
+# A standby call missed a target that standby could restore
+
+**Found by** models that tested dispatch and re-read the journal. There were three forms:
+
+- A call needed less of a cheap divisible pledge and more of a dearer one, for a zone total. The home stood the round down with "700 kW remain of required_kw=800".
+- A call fit `max_kw` only without more than 8 cheaper pledges.
+- The owner of the sufficient pledge was paused for 3 s, an hour before the window. The home spent `max_kw` on a smaller pledge of a running owner, and a plant got a final `CONDITION_LOST`.
+
+## Cause
+
+`StandbyOrder` raised divisible pledges only in merit order, and skipped only subsets of the first 8. And a call, which is permanent, was made on the owners that answered within about a second.
+
+## The fix, in blocks of rules version 5
+
+`StandbySelection` poses the call as a problem for the [cap rule's search](cap-calls-most-expensive-pledges.md). The effects that hold are fixed. Those whose conditions a call could restore are candidates without a price.
+A last test counts every restored effect against `max_kw`. If the target is out of reach, bisection finds the largest total. Where the search gives up, or owners are silent, version 4's call is used if it is larger.
+
+If an overdue owner's answer would allow a larger call, the home waits for it: 5 to 15 s from the loss, and at most half of the time that remains for a stand-down or a call. The round's row stores the time of the loss.
+Further losses do not prolong the wait.
+
+I rejected calling the overdue owner at once whenever it alone restores the target. If that owner is dead, its call blocks `max_kw` for good, and the running owner's power is lost too.
+
+A call no longer includes a cheap pledge that the target does not need beside a dearer one. So the history checker and the promise check no longer require a prefix of the merit order. The history checker
+compares the call with `StandbyOracle`, which enumerates, and rejects a stand-down that the oracle's call prevents.
+
+## Cost
+
+If the owner is really down, the partial call and the notice come up to 15 s later than before, and 5 s in the window. An owner that is down for longer can still find `max_kw` spent. No rule can know whether it will return.
+The time of the search was not measured; it is that of the cap rule, times up to 20 if the target is out of reach.
+
+## Tests
+
+`StandbySelectionTest`, `StandbyOrderTest.onlyVersion4MissesAFitThatOmitsNineCheaperPledges`, and in `StandbyTest`: `lowersTheCheaperOfTwoDivisiblePledgesToPreventAStandDown`,
+`waitsForABrieflyPausedOwnerWhoseStandbyAloneRestoresTheTarget` and `endsTheWaitForAStoppedOwnerAfter15Seconds`.
