@@ -130,7 +130,9 @@ public final class ClosingEvaluation {
 
     /** A capped round waits for every owner that may answer in time, or it would call pledges in the order of the answers. */
     private boolean awaitsMeritOrder(long sinceMillis) {
-        if (round.getTerms().getCapKw() == 0 || home.nowMillis() >= ClosingTimes.getCutoffMillis(round, sinceMillis)) {
+        if (round.getTerms().getCapKw() == 0
+                || home.nowMillis() >= ClosingTimes.getCutoffMillis(round, sinceMillis)
+                || home.nowMillis() >= ClosingTimes.getStalenessCutoffMillis(round, home)) {
             return false;
         }
         BitSet stale = PledgeSets.subtract(possible, findFresh(sinceMillis));

@@ -1,5 +1,10 @@
 package dev.troth.core.closing;
 
+import dev.troth.core.probe.Freshness;
+import dev.troth.core.rules.Feature;
+import dev.troth.proto.PeerFreshness;
+import java.util.BitSet;
+
 /** The block times at which the rules for a closing round change. */
 final class ClosingTimes {
     /** Leaves time for one probe between the end of grace and the limit. */
@@ -28,6 +33,33 @@ final class ClosingTimes {
     /** Returns the latest end of a wait from {@code startMillis}. It gets at least half of the time until the limit. */
     static long getCutoffMillis(ClosingRound round, long startMillis) {
         return subtractCutoffMargin(getLimitMillis(round), startMillis);
+    }
+
+    /**
+     * Returns when a capped round stops waiting for more owners, or {@link Long#MAX_VALUE}: when the answer of an owner is
+     * about to become stale, and fewer than two of its round trips remain for another.
+     */
+    static long getStalenessCutoffMillis(ClosingRound round, HomeContext home) {
+        long cutoffMillis = Long.MAX_VALUE;
+        if (round.getTerms().getCapKw() == 0 || !home.blockRules().has(Feature.MERIT_ORDER_SEARCH)) {
+            return cutoffMillis;
+        }
+        ClosingState state = round.getClosingState();
+        long startMillis = state.subtractBacklog(state.getAttemptStartMillis());
+        BitSet owners = round.getPledges().getOwners();
+        for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
+            PeerFreshness peer = home.freshness().findEvidence(round.getOrganizationId(owner));
+            if (peer == null || peer.getOverdue()) {
+                continue;
+            }
+            long ageLimitMillis = Freshness.getAgeLimitMillis(peer.getRoundTripMillis());
+            if (peer.getRequestTimeMillis() >= startMillis - ageLimitMillis) {
+                long agingMillis = peer.getRequestTimeMillis()
+                        + Math.min(ageLimitMillis * 3 / 4, peer.getRoundTripMillis() + Freshness.TOLERANCE_MILLIS / 2);
+                cutoffMillis = Math.min(cutoffMillis, Math.max(getLimitMillis(round) - ageLimitMillis, agingMillis));
+            }
+        }
+        return cutoffMillis;
     }
 
     private static long subtractCutoffMargin(long limitMillis, long startMillis) {

@@ -34,9 +34,12 @@ public final class ClosingWait {
         boolean awaitsAnswers = state.getReadyMillis() != ClosingState.NOT_READY
                 || round.getTerms().getCapKw() != 0;
         long stepMillis = Math.max(state.getAttemptStartMillis(), state.getReadyMillis());
-        long cutoffMillis = ClosingTimes.getCutoffMillis(round, stepMillis);
-        if (cutoffMillis > home.nowMillis()) {
-            untilMillis = Math.min(untilMillis, cutoffMillis);
+        for (long cutoffMillis : new long[] {
+            ClosingTimes.getCutoffMillis(round, stepMillis), ClosingTimes.getStalenessCutoffMillis(round, home)
+        }) {
+            if (cutoffMillis > home.nowMillis()) {
+                untilMillis = Math.min(untilMillis, cutoffMillis);
+            }
         }
         // A probe that accompanies the last request is fresh when that request's report makes the round ready.
         long probeMillis = Math.max(intervalStartMillis, state.getRequestMillis());

@@ -17,7 +17,10 @@ import dev.troth.proto.Round;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,74 @@ class MeritOrderTest {
         scenario.decideRound();
 
         assertThat(scenario.getRound(ROUND).getShortfallKw()).isEqualTo(25);
+    }
+
+    /** 20 of the pledges have less than the target, and 21 more. No search can show that within its steps. */
+    @Test
+    void abortAtTheStepLimitSaysSoAndClaimsNoShortfall() {
+        var scenario = new Rounds(Rules.NEWEST);
+        scenario.putResources(10_000_000_000L, "east:plant");
+        scenario.openRound(ROUND, createRoundTerms(2_050_000_000L).setMaxKw(2_050_000_000L));
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < 40; index++) {
+            scenario.submitAccepted(
+                    ROUND, "firm-" + index, createFirm("east:plant", 100_000_000 + random.nextInt(1_000_000)));
+        }
+
+        scenario.decideRound();
+
+        assertThat(scenario.getRound(ROUND))
+                .returns(ABORT_REASON_TARGET_NOT_MET, Round::getAbortReason)
+                .returns(true, Round::getSearchLimited)
+                .returns(0L, Round::getShortfallKw);
+    }
+
+    @Test
+    void capExpiresNoRoundThatFinalizesWithoutIt() {
+        assertThat(listDelaysThatExpireOnlyWithCap(Rules.NEWEST)).isEmpty();
+    }
+
+    @Test
+    void capExpiresSuchRoundsInVersion4() {
+        assertThat(listDelaysThatExpireOnlyWithCap(Rules.VERSION_4)).isNotEmpty();
+    }
+
+    /** Pairs of rounds need east, whose round trip is 300 ms, and have a pledge of the paused north. A probe from the deadline on takes longer. */
+    private static List<Long> listDelaysThatExpireOnlyWithCap(Rules rules) {
+        var scenario = new Rounds(rules);
+        scenario.putResources(10_000, "east:plant", "north:plant");
+        scenario.federation.delayLinks("east", 120);
+        List<Long> delaysMillis =
+                LongStream.range(0, 16).map(step -> 400 + 15 * step).boxed().toList();
+        long deadlineMillis = DEADLINE + 60_000;
+        for (long delayMillis : delaysMillis) {
+            deadlineMillis += 3_000;
+            scenario.federation.scheduleAction(deadlineMillis, () -> scenario.federation.delayLinks("east", 300));
+            scenario.federation.scheduleAction(
+                    deadlineMillis + 1_000, () -> scenario.federation.delayLinks("east", 120));
+            for (long capKw : List.of(0L, 100L)) {
+                String name = "round-" + delayMillis + "-" + capKw;
+                scenario.openRound(
+                        "home:" + name,
+                        createRoundTerms(100)
+                                .setCapKw(capKw)
+                                .setDeadlineMillis(deadlineMillis)
+                                .setDecideByMillis(deadlineMillis + delayMillis));
+                scenario.federation.runFor(200);
+                scenario.submitPledge("home:" + name, name, createFirm("east:plant", 100));
+                scenario.submitPledge(
+                        "home:" + name, name, createFirm("north:plant", 100).setPricePerMwh(5));
+            }
+        }
+        scenario.federation.runFor(1_000);
+        scenario.federation.pause("north", deadlineMillis + 5_000);
+        scenario.federation.runUntil(deadlineMillis + 4_000);
+        Predicate<String> isFinalized =
+                name -> scenario.getRound("home:round-" + name).getStatus() == ROUND_STATUS_FINALIZED;
+        assertThat(delaysMillis).anyMatch(delayMillis -> isFinalized.test(delayMillis + "-0"));
+        return delaysMillis.stream()
+                .filter(delayMillis -> isFinalized.test(delayMillis + "-0") && !isFinalized.test(delayMillis + "-100"))
+                .toList();
     }
 
     /**
