@@ -13,6 +13,7 @@ import dev.troth.ledger.archive.SpareBlocks;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.node.group.GroupChannel;
+import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferTraffic;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -163,7 +164,9 @@ class DeletionCheckTest extends ArchiveDamageScenario {
                     Disk.class,
                     (_, method, arguments) ->
                             method.getName().equals("listFiles") ? names : method.invoke(disk, arguments));
-            return new SpareBlocks(selected).readBlocks(inputsByHeight::containsKey, Long.MAX_VALUE)::containsKey;
+            Map<Long, ArchivedBlock> copies =
+                    new SpareBlocks(selected).readBlocks(inputsByHeight::containsKey, Long.MAX_VALUE);
+            return copies::containsKey;
         }
         var content = new StringBuilder();
         for (String name : names) {
