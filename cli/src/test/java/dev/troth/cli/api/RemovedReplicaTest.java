@@ -16,12 +16,16 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A server with the TLS key of a replaced replica listens at its URL, and answers 404, as release 0.3.0 would. */
@@ -47,16 +51,10 @@ class RemovedReplicaTest {
 
     @Test
     void getsNoTokenFromAnyClientWithOrWithoutAMajority() throws Exception {
-        cluster.start();
         Path directory = cluster.getDirectory().resolve("org-01");
         ClusterOrganization organization = cluster.getOrganization("org-01");
         String removedUrl = organization.getReplica("replica-1").getUrl();
-        CommandRunner.runExactly(
-                "replica create " + directory.resolve("replica-4") + " --address 127.0.0.1:" + ports.getBasePort());
-        commands.succeed("cluster start --only org-01:replica-4 --no-wait");
-        commands.succeed("replica add " + directory.resolve("replica-4") + " --replaces replica-1" + OPTIONS);
-        commands.succeed("replica status --wait 2m" + OPTIONS);
-        commands.succeed("cluster stop --only org-01:replica-1");
+        replaceFirstReplica(directory);
         Vertx vertx = Vertx.vertx();
         try {
             startRecorder(vertx, directory.resolve("replica-1"), URI.create(removedUrl));
@@ -87,6 +85,38 @@ class RemovedReplicaTest {
         } finally {
             vertx.close().await();
         }
+    }
+
+    /** It passes only while its fault exists. The client trusts the CA alone, as curl, Prometheus and a browser do. */
+    @Test
+    @Tag("known-issue")
+    void getsTheTokenOfAPlainHttpsClient() throws Exception {
+        Path directory = cluster.getDirectory().resolve("org-01");
+        URI removedUrl = URI.create(
+                cluster.getOrganization("org-01").getReplica("replica-1").getUrl());
+        replaceFirstReplica(directory);
+        var request = HttpRequest.newBuilder(removedUrl.resolve("/metrics")).header("Authorization", "Bearer secret");
+        Vertx vertx = Vertx.vertx();
+        try (HttpClient http = HttpTestClient.connect(cluster, "org-01", 1, HttpClient.Version.HTTP_1_1)
+                .http()) {
+            startRecorder(vertx, directory.resolve("replica-1"), removedUrl);
+
+            http.send(request.build(), HttpResponse.BodyHandlers.discarding());
+
+            assertThat(authorizations).contains("Bearer secret");
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    private void replaceFirstReplica(Path directory) {
+        cluster.start();
+        CommandRunner.runExactly(
+                "replica create " + directory.resolve("replica-4") + " --address 127.0.0.1:" + ports.getBasePort());
+        commands.succeed("cluster start --only org-01:replica-4 --no-wait");
+        commands.succeed("replica add " + directory.resolve("replica-4") + " --replaces replica-1" + OPTIONS);
+        commands.succeed("replica status --wait 2m" + OPTIONS);
+        commands.succeed("cluster stop --only org-01:replica-1");
     }
 
     private void startRecorder(Vertx vertx, Path replicaDirectory, URI url) {
