@@ -43,7 +43,8 @@ class CertificateRecoveryTest extends ArchiveDamageScenario {
                 .toList();
 
         restartWithoutThirdReplica(() -> {
-            assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
+            // The lagging replica has not archived these blocks, so they have spare copies, which would repair them.
+            DiskFaults.deleteFiles(storage, SpareBlocks.DIRECTORY_NAME);
             if (damagesWholeTail) {
                 truncateArchive(storage, position);
             } else {
