@@ -8,7 +8,7 @@ The call that includes overdue owners passed only the owners with a *silent effe
 
 ## The fix, in blocks of rules version 5
 
-No other owner's call may rest on a standby pledge or an unreported effect of an overdue owner. A round without `max_kw` reads and logs freshness too, if it has conditional standby. An acknowledged effect still supports a call, because its plant has it.
+No other owner's call may rest on a standby pledge or an unreported effect of an overdue owner. A round without `max_kw` reads and logs freshness too, if it has conditional standby, and probes the owners before it calls a conditional pledge. An acknowledged effect still supports a call, because its plant has it.
 
 Alone, that would let a pause of one second stand a round down, since the dependent pledge no longer counts. The [wait for an overdue owner](standby-call-misses-the-target.md) prevents that. After the wait, the overdue owner's own pledge can be called,
 and the dependent one follows when that owner answers.
@@ -17,7 +17,7 @@ The history checker applies the same rule to the evidence that the call logs.
 
 ## Cost
 
-The dependent plant starts later, or not at all. A round without `max_kw` still sends no probe before a call, so it knows only of owners that something else has found overdue.
+The dependent plant starts later, or not at all. Without `max_kw`, a call of a conditional pledge takes one more round trip.
 
 ## Test
 

@@ -111,7 +111,7 @@ final class ContingencyModel {
     /** Returns whether a call under {@code max_kw}, and so the notice, can be waiting for the answer to a probe. */
     boolean awaitsStandbyOwner(HomeModel home) {
         return awaitsOverdueOwner(home)
-                || (terms.getMaxKw() != 0
+                || ((terms.getMaxKw() != 0 || hasConditionalStandby())
                         && terms.getStandbyKw() != 0
                         && round.pledges.stream()
                                 .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
@@ -127,6 +127,14 @@ final class ContingencyModel {
                                 .anyMatch(pledge -> pledge.isCallable()
                                         && home.probes.isAwaited(pledge.organizationId)
                                         && home.probes.hasUnansweredProbe(pledge.organizationId)));
+    }
+
+    /** Since version 5, a call of a conditional pledge probes the owners too. */
+    private boolean hasConditionalStandby() {
+        return round.blockVersion.includesVersion5()
+                && round.pledges.stream()
+                        .anyMatch(pledge ->
+                                pledge.isCallable() && getTerms(pledge).hasCondition());
     }
 
     /** Since version 5, a call may wait a bounded time for an owner whose answer could improve it. */

@@ -165,7 +165,9 @@ final class ContingencyRules {
                             .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()));
         }
         awaitsOwners = call != null
-                && terms.getMaxKw() != 0
+                && (terms.getMaxKw() != 0
+                        || PledgeSets.fromNumbers(call.getNumbersList()).stream()
+                                .anyMatch(round.getPledges()::isConditional))
                 && readsFreshness()
                 && home.nowMillis() < getCallLimitMillis() - Freshness.TOLERANCE_MILLIS
                 && PledgeSets.subtract(

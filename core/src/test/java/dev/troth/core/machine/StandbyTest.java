@@ -24,7 +24,10 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EscrowInterval;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyTest extends ContingencyScenario {
     @Test
@@ -307,10 +310,26 @@ class StandbyTest extends ContingencyScenario {
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).contains("east:hydro");
     }
 
+    /** Expected failure: the peaker alone restores the target, and its owner returns an hour before the window. */
     @Test
-    void callsNoPledgeThatRequiresAnOverdueOwnerUntilThatAnswers() {
+    @Tag("known-issue")
+    void missesTheTargetIfItsOnlySufficientOwnerReturnsAfterTheWait() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
+        acknowledgeCommitted();
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 80_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 90_000);
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(450);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 800})
+    void callsNoPledgeThatRequiresAnOverdueOwnerUntilThatAnswers(long maxKw) {
         putResources(800, "home:plant", "west:peaker", "north:battery");
-        openRound(ROUND, createCappedTerms().setStandbyKw(800).setMaxKw(800));
+        openRound(ROUND, createCappedTerms().setStandbyKw(800).setMaxKw(maxKw));
         submitAccepted(ROUND, "plant", createFirm("home:plant", 800));
         submitAccepted(
                 ROUND,
