@@ -36,6 +36,8 @@ A search for each trial would repeat work. But the pass is determined by one sel
   trying to prove the property. Now a pledge whose condition needs more than the target is released whenever it can be.
 - **Claims do not fit into the same pass.** Releasing a pledge "while its claim is over its limit" leaves a set that is not maximal. So the cheapest valid selection is found with the claims as
   constraints, and the packing then starts from it.
+  That leaves a gap. With a contested claim and a cap above the target, a price changes which pledges the packing keeps, and so the excess that a divisible pledge absorbs. In 2 of 500,000 random rounds,
+  raising a price gained 1 kW. Calling only the cheapest valid selection there would close it, but would stop at the target although the cap has room. It stays open, with an expected-failure test in `MeritSelectorTest`.
 - I expected the depth-first search to be useless at 300 pledges. It is exact on nearly all random rounds, because the surplus above the target is small after the first descent, and few subsets fit into it.
 - Tables of 12 pledges of up to 1 TW used up the steps of the bisection for the smallest total. Such rounds now skip the table.
 
