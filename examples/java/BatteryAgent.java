@@ -11,6 +11,7 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -107,9 +108,11 @@ public final class BatteryAgent {
                 GetResourceRequest.newBuilder().setName(Identifiers.getName(resourceId)).build()));
     }
 
-    /** Returns the most that {@code battery} can deliver throughout the round's window, and 0 for another product. */
+    /** Returns the most that {@code battery} can deliver throughout the round's window, and 0 for another product or zone. */
     private static long computeOfferKw(Resource battery, RoundUpdate round) {
-        if (!battery.getTerms().getProduct().equals(round.getTerms().getProduct())) {
+        List<String> zones = round.getTerms().getZonesList();
+        if (!battery.getTerms().getProduct().equals(round.getTerms().getProduct())
+                || (!zones.isEmpty() && !zones.contains(battery.getTerms().getZone()))) {
             return 0;
         }
         Window window = round.getTerms().getWindow();
@@ -124,6 +127,11 @@ public final class BatteryAgent {
         }
         if (scheduledMillis == 0 || scheduledMillis < window.getEndMillis() - window.getStartMillis()) {
             offerKw = Math.min(offerKw, battery.getTerms().getCapacityKw());
+        }
+        for (EscrowInterval interval : battery.getEscrowList()) {
+            if (computeHeldKw(interval) > 0 && computeOverlapMillis(window, interval.getWindow()) > 0) {
+                offerKw = Math.min(offerKw, Math.max(0, interval.getCapacityKw() - computeHeldKw(interval)));
+            }
         }
         for (EnergyBalance balance : battery.getEnergyBalancesList()) {
             long overlapMillis = computeOverlapMillis(window, balance.getPeriod());
@@ -147,8 +155,19 @@ public final class BatteryAgent {
                 .sum();
     }
 
-    private static List<Long> listRemainingKwh(Resource battery) {
-        return battery.getEnergyBalancesList().stream().map(EnergyBalance::getRemainingKwh).toList();
+    /** Returns the power that no shared pledge can have. */
+    private static long computeHeldKw(EscrowInterval interval) {
+        return interval.getCommittedKw() + interval.getFirmKw();
+    }
+
+    /** Returns the inputs of an offer that change without a new version of the resource. */
+    private static List<Object> listBalances(Resource battery) {
+        List<Object> balances = new ArrayList<>();
+        battery.getEnergyBalancesList().forEach(balance -> balances.add(balance.getRemainingKwh()));
+        battery.getEscrowList().stream()
+                .filter(interval -> computeHeldKw(interval) > 0)
+                .forEach(interval -> balances.add(Map.entry(interval.getWindow(), computeHeldKw(interval))));
+        return balances;
     }
 
     /** The result is not positive for disjoint windows. */
@@ -164,7 +183,7 @@ public final class BatteryAgent {
     }
 
     /** A completed attempt and the state of the resource at its last check. {@code kw} is 0 for a skipped round. */
-    private record Offer(Attempt attempt, long kw, long resourceVersion, List<Long> remainingKwh) {}
+    private record Offer(Attempt attempt, long kw, long resourceVersion, List<Object> balances) {}
 
     /** Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect. */
     private static final class Pledger {
@@ -209,7 +228,7 @@ public final class BatteryAgent {
         }
 
         private void recordOffer(Attempt attempt, long offerKw, Resource resource) {
-            var offer = new Offer(attempt, offerKw, resource.getVersion(), listRemainingKwh(resource));
+            var offer = new Offer(attempt, offerKw, resource.getVersion(), listBalances(resource));
             offersByRound.put(attempt.round().getId(), offer);
         }
 
@@ -220,10 +239,10 @@ public final class BatteryAgent {
                 return;
             }
             battery = fetchResource(client, battery.getId());
-            List<Long> remainingKwh = listRemainingKwh(battery);
+            List<Object> balances = listBalances(battery);
             for (Offer offer : offersByRound.values()) {
                 boolean hasNewTerms = battery.getVersion() != offer.resourceVersion();
-                if (hasNewTerms || !remainingKwh.equals(offer.remainingKwh())) {
+                if (hasNewTerms || !balances.equals(offer.balances())) {
                     long offerKw = computeOfferKw(battery, offer.attempt().round());
                     if (offerKw > offer.kw() || (offerKw < offer.kw() && hasNewTerms)) {
                         offersByRound.remove(offer.attempt().round().getId());

@@ -21,7 +21,17 @@ from queue import PriorityQueue
 from typing import NamedTuple
 
 from troth import ApiError, Client, Device, EffectRunner, Federation, RoundFeed, TrothError
-from troth.models import Effect, EffectNotice, EffectWarning, Pledge, PledgeTerms, Resource, RoundUpdate, Window
+from troth.models import (
+    Effect,
+    EffectNotice,
+    EffectWarning,
+    EscrowInterval,
+    Pledge,
+    PledgeTerms,
+    Resource,
+    RoundUpdate,
+    Window,
+)
 
 RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
@@ -52,7 +62,7 @@ class Offer(NamedTuple):
     attempt: Attempt
     kw: int
     resource_version: int
-    remaining_kwh: list[int]
+    balances: list[object]
 
 
 class Pledger:
@@ -90,7 +100,7 @@ class Pledger:
         return self._client.get_resource(self._resource["id"].partition(":")[2])
 
     def _record_offer(self, attempt: Attempt, offer_kw: int, resource: Resource) -> None:
-        offer = Offer(attempt, offer_kw, resource.get("version", 0), list_remaining_kwh(resource))
+        offer = Offer(attempt, offer_kw, resource.get("version", 0), list_balances(resource))
         self._offers_by_round[attempt.round_id] = offer
 
     def _check_offers(self) -> None:
@@ -98,12 +108,12 @@ class Pledger:
         if not self._offers_by_round:
             return
         self._resource = resource = self._fetch_resource()
-        version, remaining_kwh = resource.get("version", 0), list_remaining_kwh(resource)
+        version, balances = resource.get("version", 0), list_balances(resource)
         for round_id, offer in self._offers_by_round.copy().items():
             update = self._open_rounds.get(round_id)
             if update is None:
                 del self._offers_by_round[round_id]
-            elif version != offer.resource_version or remaining_kwh != offer.remaining_kwh:
+            elif version != offer.resource_version or balances != offer.balances:
                 offer_kw = compute_offer_kw(resource, update)
                 if offer_kw > offer.kw or (offer_kw < offer.kw and version != offer.resource_version):
                     del self._offers_by_round[round_id]
@@ -269,8 +279,10 @@ class Inverter(Device):
 
 
 def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
-    """Returns the most that `resource` can deliver throughout the round's window, and 0 for another product."""
-    if resource["product"] != update["product"]:
+    """Returns the most that `resource` can deliver throughout the round's window, and 0 for another product or zone."""
+    if resource["product"] != update["product"] or (
+        update.get("zones") and resource.get("zone") not in update["zones"]
+    ):
         return 0
     window = update["window"]
     limits_kw: list[int] = []
@@ -281,6 +293,9 @@ def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
             unscheduled_duration -= overlap
     if unscheduled_duration:
         limits_kw.append(resource.get("capacity_kw", 0))
+    for interval in resource.get("escrow", []):
+        if (held_kw := compute_held_kw(interval)) and compute_overlap(window, interval["window"]):
+            limits_kw.append(max(0, interval.get("capacity_kw", 0) - held_kw))
     for balance in resource.get("energy_balances", []):
         if overlap_millis := compute_overlap(window, balance["period"]) // timedelta(milliseconds=1):
             locked_kw_millis = compute_locked_kw_millis(resource, balance["period"])
@@ -306,8 +321,17 @@ def compute_locked_kw_millis(resource: Resource, period: Window) -> int:
     )
 
 
-def list_remaining_kwh(resource: Resource) -> list[int]:
-    return [balance.get("remaining_kwh", 0) for balance in resource.get("energy_balances", [])]
+def compute_held_kw(interval: EscrowInterval) -> int:
+    """Returns the power that no shared pledge can have."""
+    return interval.get("committed_kw", 0) + interval.get("firm_kw", 0)
+
+
+def list_balances(resource: Resource) -> list[object]:
+    """Returns the inputs of an offer that change without a new version of the resource."""
+    return [
+        *(balance.get("remaining_kwh", 0) for balance in resource.get("energy_balances", [])),
+        *((each["window"], held_kw) for each in resource.get("escrow", []) if (held_kw := compute_held_kw(each))),
+    ]
 
 
 def compute_overlap(*windows: Window) -> timedelta:

@@ -217,6 +217,23 @@ class ExampleAgentTest(unittest.TestCase):
             pledger._check_offers()
         self.assertEqual([call.args[2]["kw"] for call in self.client.submit_pledge.call_args_list], [5, 15])
 
+    def test_offers_what_holds_leave_and_raises_offer_after_their_release(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        interval = {"window": create_window(9, 11), "capacity_kw": 40, "committed_kw": 2, "firm_kw": 1}
+        self.client.get_resource.return_value.update(capacity_kw=40, escrow=[interval])
+        pledger._handle_update(create_opening("home:round"))
+        interval["firm_kw"] = 0
+        pledger._check_offers()
+        self.assertEqual([call.args[2]["kw"] for call in self.client.submit_pledge.call_args_list], [37, 38])
+
+    def test_pledges_once_zone_is_corrected(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        pledger._handle_update({**create_opening("home:round"), "zones": ["north"]})
+        self.client.submit_pledge.assert_not_called()
+        self.client.get_resource.return_value.update(zone="north", version=2)
+        pledger._check_offers()
+        self.client.submit_pledge.assert_called_once()
+
     def test_continues_from_revisions_of_earlier_run(self) -> None:
         pledger = self.create_synchronous_pledger()
         self.cursor_file.with_name("recorded").touch()

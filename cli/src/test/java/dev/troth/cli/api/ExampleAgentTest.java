@@ -20,6 +20,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
+import dev.troth.proto.WithdrawPledgeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -200,6 +201,49 @@ class ExampleAgentTest {
             await(client.cancelRound(CancelRoundRequest.newBuilder()
                     .setRoundId(HOME + ":" + name)
                     .build()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "python"})
+    void raisesItsOfferAfterAFirmPledgeIsWithdrawn(String language, @TempDir Path directory) throws Exception {
+        String name = "held-" + language;
+        String id = HOME + ":" + name;
+        long deadlineMillis = System.currentTimeMillis() + 86_400_000;
+        var open = OpenRoundRequest.newBuilder().setName(name);
+        open.getTermsBuilder()
+                .setTargetKw(1)
+                .setProduct(name)
+                .setDeadlineMillis(deadlineMillis)
+                .getWindowBuilder()
+                .setStartMillis(deadlineMillis)
+                .setEndMillis(deadlineMillis + 3_600_000);
+        try (TrothClient client = createAdminClient()) {
+            await(client.putResource(PutResourceRequest.newBuilder()
+                    .setName(name)
+                    .setTerms(ResourceTerms.newBuilder().setCapacityKw(40).setProduct(name))
+                    .build()));
+            await(client.openRound(open.build()));
+            await(client.submitPledge(SubmitPledgeRequest.newBuilder()
+                    .setRoundId(id)
+                    .setName(name)
+                    .setTerms(PledgeTerms.newBuilder().setResource(id).setKw(1))
+                    .build()));
+            Process agent =
+                    startAgent(cluster.getFederationFile(), language, id, adminToken, directory.resolve("cursor"));
+            try {
+                assertThat(agent.inputReader().lines().anyMatch(line -> line.contains(id) && line.endsWith("ACCEPTED")))
+                        .isTrue();
+                await(client.withdrawPledge(WithdrawPledgeRequest.newBuilder()
+                        .setRoundId(id)
+                        .setName(name)
+                        .build()));
+                awaitOnlyPledge(client, agent, name, 40);
+            } finally {
+                agent.destroyForcibly().waitFor();
+            }
+            await(client.cancelRound(
+                    CancelRoundRequest.newBuilder().setRoundId(id).build()));
         }
     }
 
