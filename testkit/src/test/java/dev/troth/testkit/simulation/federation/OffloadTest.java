@@ -30,6 +30,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Full segments move to two stores, and clearing never depends on those. */
@@ -64,10 +65,18 @@ class OffloadTest extends OffloadScenario {
         configureStores(Duration.ofMinutes(2), List.of(firstStore, secondStore));
         assertNothingIsOffloaded();
 
+        // Probes add blocks meanwhile, whose segments are recent and stay.
+        long lastFullHeight = (participant.getCertifiedHeight() - 1) / BLOCKS_PER_SEGMENT * BLOCKS_PER_SEGMENT;
         simulation.runFor(Duration.ofMinutes(2));
-        appendBlocks(1);
+        appendSegments(1);
 
-        waitUntilOffloaded();
+        simulation.runUntil(
+                "every segment that is older than the retention is offloaded",
+                () -> participant.getReplicas().stream()
+                        .allMatch(replica -> replica.getStatus().getReady()
+                                && LongStream.rangeClosed(1, lastFullHeight).allMatch(replica.getHistory()::isOffloaded)
+                                && !listFiles(replica, ".log").contains(SEGMENT_NAME)),
+                Duration.ofSeconds(60));
     }
 
     @Test
