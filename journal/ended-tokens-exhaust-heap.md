@@ -22,6 +22,9 @@ The hard part was the test for a reused secret, which the frozen rules make over
 | 8 bytes of each hash, and a scan on a match | Exact, but still up to 1.7 GB a year for 4,000 hourly tokens |
 | **A row by hash from rules version 5, and those 8 bytes for earlier tokens** | Memory stops growing at the activation, and nothing is migrated |
 
+My first version asked the leader about every secret that was not in memory, so a replica without a quorum gave a revoked token 503 and not 401.
+`ApiScenarioTest.restartedReplicaAuthenticatesWithoutAQuorum` caught it. The store is now read first, on an executor of its own.
+
 **What remains.** A start still reads every token's row. After a state transfer, the secret of an ended token from before version 5 gets the 401 for an unknown token.
 
 **Tests.** `TokenRowsTest`, `TokenTableTest`, and `TokenRotationTest.endedTokenKeepsItsNameSecretAndListingAfterItHasLeftMemory`.

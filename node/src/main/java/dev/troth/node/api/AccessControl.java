@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,12 +31,15 @@ final class AccessControl {
     private final AdmissionControl admission;
     private final AdmissionControl polls;
     private final TokenLease lease;
+    private final Executor storeExecutor;
     private final OrganizationTime time;
 
     /** The open streams and long polls, each keyed by the callback that ends it with an error. */
     private final Map<Consumer<ApiError>, Caller> openCalls = new LinkedHashMap<>();
 
-    AccessControl(ReplicaService replica, TokenTable tokens, TokenLease lease, ApiMemory memory) {
+    AccessControl(
+            ReplicaService replica, TokenTable tokens, TokenLease lease, ApiMemory memory, Executor storeExecutor) {
+        this.storeExecutor = storeExecutor;
         this.replica = replica;
         this.tokens = tokens;
         this.lease = lease;
@@ -53,7 +57,15 @@ final class AccessControl {
                         UNKNOWN_TOKEN,
                         RequestCosts.REQUEST_COST,
                         ApiMemory.COMMAND_RESERVE_BYTES,
-                        () -> replica.read(false, _ -> hash).thenApply(this::getCaller)));
+                        () -> authenticateAfterMiss(hash)));
+    }
+
+    /** An ended token is refused without a quorum. */
+    private CompletableFuture<Caller> authenticateAfterMiss(ByteString hash) {
+        return CompletableFuture.supplyAsync(() -> tokens.find(hash) != null, storeExecutor)
+                .thenCompose(
+                        isKnown -> isKnown ? CompletableFuture.completedFuture(hash) : replica.read(false, _ -> hash))
+                .thenApplyAsync(this::getCaller, storeExecutor);
     }
 
     /**

@@ -140,7 +140,12 @@ public final class TrothService {
                 replica.getStateReader(),
                 replica.getHistory().getChainState(),
                 replica.getConfig().getInitialRules());
-        access = new AccessControl(replica, tokens, new TokenLease(environment, replica), memory);
+        access = new AccessControl(
+                replica,
+                tokens,
+                new TokenLease(environment, replica),
+                memory,
+                environment.createExecutor("api-tokens"));
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::renewLease);
         executor.repeat(TokenLease.RENEWAL_INTERVAL, access::endUnauthenticatedCalls);
         heap = new HeapBudget(environment.getMaxHeapBytes());

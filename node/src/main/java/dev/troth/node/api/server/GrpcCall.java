@@ -121,6 +121,11 @@ final class GrpcCall<R> implements ResponseStream<R> {
 
     /** Passes the call's one request message to {@code onRequest}, once the client has finished sending. */
     <T extends Message> void readSingle(Parser<T> parser, Consumer<T> onRequest) {
+        readSingleBytes(bytes -> onRequest.accept(GrpcPayloads.parseRequest(parser, bytes)));
+    }
+
+    /** As {@link #readSingle}, for a caller that parses the message itself. */
+    void readSingleBytes(Consumer<byte[]> onMessage) {
         List<byte[]> messages = new ArrayList<>(1);
         readStream(
                 bytes -> {
@@ -136,8 +141,7 @@ final class GrpcCall<R> implements ResponseStream<R> {
                         throw InputErrors.create(request.methodName() + " takes one request message, but got none");
                     }
                     input.getAccount().clear();
-                    byte[] bytes = messages.removeFirst();
-                    onRequest.accept(GrpcPayloads.parseRequest(parser, bytes));
+                    onMessage.accept(messages.removeFirst());
                 });
     }
 

@@ -91,10 +91,12 @@ final class GrpcRoutes {
                 endpoint.route().rpc().getName(),
                 endpoint.getAuthenticator(service),
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<Message> call, Caller caller) -> call.readSingle(
-                        parser,
-                        request -> call.reply(
-                                endpoint.call(service, metrics, caller, call.getResponses(), () -> request))));
+                (GrpcCall<Message> call, Caller caller) -> call.readSingleBytes(bytes -> call.reply(endpoint.call(
+                        service,
+                        metrics,
+                        caller,
+                        call.getResponses(),
+                        () -> GrpcPayloads.parseRequest(parser, bytes)))));
     }
 
     private void addStreams() {
