@@ -38,7 +38,7 @@ class ConsoleContingencyTest extends ConsoleScenario {
         browser.waitForText("main", "Declined org-01:smelter. Withdrew nothing.");
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#pledges tbody", "Called from standby");
-        browser.waitForText("#committed", "meets the target");
+        browser.waitForText("#committed", "Of 40 MW committed and 40 MW called; meets the target");
         new CommandRunner(cluster.getDirectory()).succeed("report org-02:peaker --kwh 700");
         browser.waitForText("main", "Reported as delivered 700 kWh");
         browser.waitForText("#pledges tbody", "700 kWh");
@@ -51,6 +51,8 @@ class ConsoleContingencyTest extends ConsoleScenario {
         browser.clickControl("End round…");
         browser.waitForElementCount("[name=reason]:focus", 1);
         browser.pressKeys("line 7 is back", Keys.ENTER);
+        browser.waitForText("dialog", "Not ended: enter a time, or “now”.");
+        browser.pressKeys(Keys.TAB, "now", Keys.ENTER);
 
         browser.waitForText("main", "Finalized, stood down", "“line 7 is back”", "Acknowledge within 15 min");
         browser.waitForText("#pledges tbody", "Stood down Ended by the stand-down of the round");
@@ -65,6 +67,7 @@ class ConsoleContingencyTest extends ConsoleScenario {
         browser.fillField("#maxPrice", "0");
         browser.fillField("#zones", "north, east");
         browser.clickControl("Review");
+        browser.waitForText("#review", "Cap 60 MW");
         browser.clickControl("Open the round");
         browser.waitForText(
                 "main", "Maximum 60 MW", "Highest price per MWh 0", "Zones east, north", "Standby 10 MW", "Opened by");

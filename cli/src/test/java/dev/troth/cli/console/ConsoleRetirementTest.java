@@ -8,6 +8,11 @@ class ConsoleRetirementTest extends ConsoleScenario {
     @Test
     void showsARetiredParticipantAndNoOutcomeOfAnAbandonedRound() {
         putResource(participant, "plant");
+        putResource(participant, "running");
+        String finalizedId = openClosingRound(
+                "running",
+                id -> submitPledge(participant, id, "running", "{'resource': 'org-02:running', 'kw': 60000}"));
+        new CommandRunner(cluster.getDirectory()).succeed("watch " + finalizedId + " --organization org-02");
         String roundId = openRound("lost", Duration.ofHours(1));
         submitPledge(participant, roundId, "plant", "{'resource': 'org-02:plant', 'kw': 40000}");
 
@@ -16,6 +21,8 @@ class ConsoleRetirementTest extends ConsoleScenario {
 
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#participants", "org-02 Retired Retired");
+        browser.setFragment("#/federation");
+        browser.waitForText("#retirements", "org-02", "lost");
         signIn(PARTICIPANT, cluster.getOrganization(PARTICIPANT).adminToken());
         browser.waitForText("h1", "Rounds");
         browser.setFragment("#/rounds/" + roundId);
@@ -23,6 +30,8 @@ class ConsoleRetirementTest extends ConsoleScenario {
         browser.waitForNoText("main", "Aborted", "Decided", "Not counted");
         browser.setFragment("#/decided");
         browser.waitForText("main tbody", "Abandoned: outcome unknown", "Unknown");
+        browser.setFragment("#/rounds/" + finalizedId);
+        browser.waitForText("main", "No news from the home, org-01 (retired).");
         browser.setFragment("#/resources/plant");
         browser.waitForText("main", "40 MW Consumed Not issued: deferred, abandoned");
     }

@@ -1,6 +1,6 @@
-import { encodeUrl } from './api.js';
+import { encodeUrl, getName } from './api.js';
 import { html } from './dom.js';
-import { formatPower, parseKilowattHours } from './quantities.js';
+import { formatInteger, formatPower, parseKilowattHours } from './quantities.js';
 import { hasDeliveryReports } from './rules.js';
 import { renderButton, renderNotice, renderPrompt } from './widgets.js';
 
@@ -23,9 +23,10 @@ export class DeliveryPrompt {
       hasDeliveryReports(round.rules_version) &&
       pledge.effect_issued === true &&
       this.#session.isOwn(pledge.id) &&
-      this.#session.status.caller.role !== 'AUDITOR';
+      ['ADMIN', 'AGENT'].includes(this.#session.status.caller.role) &&
+      this.#session.getClockMillis() >= Date.parse(round.window.start);
     const attributes = { class: 'link', 'aria-label': `Report the delivery of ${pledge.id}` };
-    return canReport && renderButton('Report energy…', () => this.#selectPledge(pledge), attributes);
+    return canReport && renderButton('Report energy…', () => this.#selectPledge({ ...pledge, round_id: round.id }), attributes);
   }
 
   render() {
@@ -74,9 +75,20 @@ export class DeliveryPrompt {
       await this.#session.sendRequest(encodeUrl`/v1/effects/${this.#pledge.id}/delivery`, { method: 'PUT', body });
       this.#pledge = undefined;
     } catch (error) {
-      this.#error = error;
+      this.#error = error.code === 'INVALID_STATE' ? await this.#describeConflict(error).catch(() => error) : error;
     }
     this.#isSending = false;
     this.#onSent();
+  }
+
+  /** If another user has reported meanwhile, shows that value, and lets the next report replace it. */
+  async #describeConflict(error) {
+    const { id, round_id: roundId, delivery_version: version } = this.#pledge;
+    const current = await this.#session.sendRequest(encodeUrl`/v1/rounds/${roundId}/pledges/${getName(id)}`);
+    if (current.delivery_version === version) {
+      return error;
+    }
+    this.#pledge = current;
+    return new Error(`another user has reported ${formatInteger(current.delivered_kwh)} kWh. Report again to replace that.`);
   }
 }

@@ -87,7 +87,7 @@ export class EffectFeed {
     }
   }
 
-  /** Returns the effects whose window has not ended by the organization's clock, earliest start first. */
+  /** Returns the effects whose window has not ended by the organization's clock: earliest start first, and cancelled ones last. */
   listComingEffects() {
     const nowMillis = this.#session.getClockMillis();
     // The effects of a round share its window.
@@ -95,7 +95,8 @@ export class EffectFeed {
       .map((effects) => [...effects.values()])
       .filter(([first]) => Date.parse(first.window.end) > nowMillis)
       .sort(([left], [right]) => Date.parse(left.window.start) - Date.parse(right.window.start))
-      .flat();
+      .flat()
+      .sort((left, right) => isCancelled(left) - isCancelled(right));
   }
 
   /** Returns the text of the warning in force, if any. A lost effect gets no CLEARED, and has none. */
@@ -129,10 +130,10 @@ export class EffectFeed {
   describeCommitment(holder, holders) {
     const effects = this.#listHolderEffects(holder, holders);
     const parts = effects.map((effect) => ({ ...this.describeEffect(effect), kw: effect.kw }));
-    // The effect is deferred, or the pledge was abandoned, or declined before the outcome and not committed.
+    // The effect is deferred, or the pledge was abandoned, or declined before the outcome or on standby, and not committed.
     const unissuedKw = holder.kw - sumKw(effects);
     if (unissuedKw > 0) {
-      parts.push({ tone: 'warning', label: 'Not issued: deferred, abandoned, or declined before the outcome', kw: unissuedKw });
+      parts.push({ tone: 'warning', label: 'Not issued: deferred, abandoned, or declined before the outcome or on standby', kw: unissuedKw });
     }
     return [...Map.groupBy(parts, (part) => part.label).values()].map((group) => ({ ...group[0], kw: sumKw(group) }));
   }
@@ -158,6 +159,10 @@ export class EffectFeed {
     const effects = this.#effectsByRoundId.get(roundId) ?? this.#effectsByRoundId.set(roundId, new Map()).get(roundId);
     return effects.get(id) ?? effects.set(id, { id, roundId, resource, kw, window, reasons: new Set() }).get(id);
   }
+}
+
+function isCancelled({ reasons }) {
+  return reasons.has('DECLINED') || reasons.has('EXPIRED');
 }
 
 function sumKw(items) {

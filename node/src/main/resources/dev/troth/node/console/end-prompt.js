@@ -33,13 +33,13 @@ export class EndPrompt {
       return null;
     }
     const closePrompt = () => this.#setOpen(false);
-    const timeLabel = `Time in ${getDisplayTimeZone()}; default: now`;
+    const timeLabel = `Time in ${getDisplayTimeZone()}, or now`;
     const form = html.form(
       { onsubmit: (event) => this.#endRound(round, event.target.elements) },
       renderNotice(
         'warning',
         `End ${round.id}?`,
-        'Every plant is told to stop. This is final: the time can only be moved earlier.',
+        `Every plant is told to stop. Enter a time in ${getDisplayTimeZone()}, or “now”. This is final: the time can only be moved earlier.`,
         html.div(
           { class: 'toolbar' },
           renderReasonField(),
@@ -67,9 +67,12 @@ export class EndPrompt {
     try {
       const text = fields.at.value.trim();
       const nowMillis = this.#session.getClockMillis();
-      const at = text ? new Date(parseLocalTime(text, getDisplayTimeZone(), nowMillis)) : undefined;
+      if (!text) {
+        throw new RangeError('enter a time, or “now”.');
+      }
+      const at = /^now$/i.test(text) ? undefined : new Date(parseLocalTime(text, getDisplayTimeZone(), nowMillis));
       if (at <= nowMillis) {
-        throw new RangeError('that time has passed. Add its date, or leave it empty to end the round now.');
+        throw new RangeError('that time has passed. Add its date, or enter “now”.');
       }
       const body = { reason: fields.reason.value.trim(), at };
       await this.#session.sendRequest(encodeUrl`/v1/rounds/${round.id}/end`, { method: 'POST', body });

@@ -27,6 +27,12 @@ const CONFLICT_COLUMNS = [
   },
 ];
 
+const RETIREMENT_COLUMNS = [
+  { title: 'Organization', render: (retirement) => retirement.id },
+  { title: 'State', render: (retirement) => retirement.state.toLowerCase() },
+  { title: 'Reason', isWrapped: true, render: (retirement) => retirement.reason },
+];
+
 /** This replica's own view of its organization and of each peer. */
 export class FederationPage {
   title = 'Federation';
@@ -60,6 +66,8 @@ export class FederationPage {
           ? renderTable(listPeerColumns(this.#session), peers)
           : renderEmptyState('This replica knows no other organization.'),
       ),
+      status.retirements &&
+        renderPanel({ id: 'retirements', title: 'Leaving or retired' }, renderTable(RETIREMENT_COLUMNS, status.retirements)),
     ];
   }
 }

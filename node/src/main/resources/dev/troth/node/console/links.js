@@ -13,15 +13,22 @@ export function formatWithLink(session, organizationId) {
   if (session.isConnectedTo(organizationId)) {
     return organizationId;
   }
+  if (isRetired(session, organizationId)) {
+    return `${organizationId} (retired)`;
+  }
   const isUnreachable = getReachability(session.findPeer(organizationId)) === 'UNREACHABLE';
   return `${organizationId} (${isUnreachable ? 'unreachable' : 'link unknown'})`;
+}
+
+function isRetired(session, organizationId) {
+  return session.status.retirements?.some(({ id }) => id === organizationId);
 }
 
 export function renderLinkState(session, organizationId) {
   if (organizationId === session.status.organization_id) {
     return html.span({ class: 'note' }, 'This organization');
   }
-  if (session.status.retirements?.some(({ id }) => id === organizationId)) {
+  if (isRetired(session, organizationId)) {
     return renderBadge('critical', 'Retired');
   }
   const peer = session.findPeer(organizationId);

@@ -98,6 +98,7 @@ export class OpenRoundPage {
 
   #renderReview() {
     const { name, timeZone, terms } = this.#parsed;
+    const capKw = terms.cap_kw ?? terms.max_kw;
     const formatExactPower = (kw) => `${formatPower(kw)} (${formatInteger(kw)} kW)`;
     const formatInBothZones = (instant) => [
       formatTime(instant, timeZone),
@@ -107,7 +108,7 @@ export class OpenRoundPage {
       { id: 'review', title: `${this.#session.status.organization_id}:${name}` },
       renderProperties([
         ['Target', formatExactPower(terms.target_kw)],
-        ['Cap', terms.cap_kw ? formatExactPower(terms.cap_kw) : 'None: every pledge that holds takes effect'],
+        ['Cap', capKw ? formatExactPower(capKw) : 'None: every pledge that holds takes effect'],
         ['Time zone', timeZone],
         ['Pledge deadline', formatInBothZones(terms.deadline)],
         ['Delivery starts', formatInBothZones(terms.window.start)],

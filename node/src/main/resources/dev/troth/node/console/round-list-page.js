@@ -122,7 +122,7 @@ export class RoundListPage {
         render: (round) =>
           this.#isDecided && !isHome(session, round)
             ? span({ class: 'note' }, 'Known to the home')
-            : span({ class: 'warning' }, formatIds(listAwaitedIds(session, round), 3)),
+            : span({ class: 'warning' }, formatIds([...new Set([...listAwaitedIds(session, round), ...(round.stand_down_unconfirmed ?? [])])], 3)),
       },
     ];
   }

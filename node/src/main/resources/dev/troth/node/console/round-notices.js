@@ -3,7 +3,7 @@
 import { getOrganizationId } from './api.js';
 import { formatWithLink } from './links.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
-import { isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
+import { hasStoodDown, isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
 import { formatTime } from './time.js';
 import { renderWarningNotice } from './warnings.js';
 import { renderNotice } from './widgets.js';
@@ -26,14 +26,29 @@ export function renderRoundNotices(session, round, index) {
     renderWarningNotice(session, round),
     isDecidedLate(round) && renderNotice('warning', 'Decided after delivery began.', 'No effect was issued in time.'),
     index && renderEffectNotice(index),
-    index?.unlistedLostKw > 0 &&
-      !index.isComplete &&
-      renderNotice(
-        'critical',
-        `Lost in pledges that are not listed here: ${isCurrent(session, round) && !round.standby_kw ? '' : 'at least '}${formatPower(index.unlistedLostKw)}.`,
-        'They have lost their condition, were declined or have expired.',
-      ),
+    index && !index.isComplete && !hasStoodDown(session, round) && renderUnlistedLoss(session, round, index),
   ];
+}
+
+/** Away from the home, calls of standby can hide a loss in the totals. */
+function renderUnlistedLoss(session, round, { unlistedLostKw }) {
+  if (unlistedLostKw > 0) {
+    return renderNotice(
+      'critical',
+      `Lost in pledges that are not listed here: ${isCurrent(session, round) && !round.standby_kw ? '' : 'at least '}${formatPower(unlistedLostKw)}.`,
+      'They have lost their condition, were declined or have expired.',
+    );
+  }
+  return (
+    !isHome(session, round) &&
+    round.standby_kw &&
+    round.remaining_kw !== undefined &&
+    renderNotice(
+      'warning',
+      'Pledges that are not listed here may be lost.',
+      'What remains includes the calls of standby, which only the home lists.',
+    )
+  );
 }
 
 function renderRetirementNotices(round) {

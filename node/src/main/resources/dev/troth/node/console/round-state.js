@@ -48,6 +48,10 @@ export function mayOmitLoss(session, round) {
   return round.remaining_kw === undefined || !isCurrent(session, round);
 }
 
+export function hasStoodDown(session, round) {
+  return session.getClockMillis(getOrganizationId(round.id)) >= Date.parse(round.stand_down?.at);
+}
+
 export function isDecidedLate(round) {
   return round.status === 'FINALIZED' && Date.parse(round.decided_at) > Date.parse(round.window.start);
 }
@@ -63,7 +67,10 @@ export function describeRound(session, round, hasLostPledge = false) {
   }
   if (round.status === 'FINALIZED') {
     if (round.stand_down) {
-      const isDue = session.getClockMillis(getOrganizationId(round.id)) >= Date.parse(round.stand_down.at);
+      if (round.stand_down_unconfirmed) {
+        return { tone: 'critical', label: 'Finalized, stand-down unconfirmed' };
+      }
+      const isDue = hasStoodDown(session, round);
       if (isDue || !(round.remaining_kw < round.target_kw)) {
         return { tone: 'warning', label: isDue ? 'Finalized, stood down' : 'Finalized, ends early' };
       }

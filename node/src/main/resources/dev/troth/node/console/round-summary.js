@@ -113,13 +113,21 @@ function renderFinalizedTile(session, round, hasUnreportedLoss) {
       span({ class: missingKw > 0 && 'critical' }, formatPower(round.remaining_kw)),
       [
         capWarning,
-        `Of ${committed} committed; `,
+        `Of ${committed} committed${describeCalls(session, round)}; `,
         missingKw > 0 ? `${formatPower(missingKw)} below the target` : 'meets the target',
       ],
     );
   }
   const note = findRemainingKw(round) === undefined ? 'At the decision; declines are not subtracted' : 'No loss reported';
   return renderTile('committed', 'Committed', committed, [capWarning, note]);
+}
+
+/** `remaining_kw` includes the calls of standby, whose sum only the home knows. */
+function describeCalls(session, round) {
+  if (isHome(session, round)) {
+    return round.called_kw ? ` and ${formatPower(round.called_kw)} called` : '';
+  }
+  return round.standby_kw ? ', and any standby that the home has called' : '';
 }
 
 function renderClockTile(session, round) {

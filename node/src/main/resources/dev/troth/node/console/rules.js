@@ -30,7 +30,7 @@ export function hasStandDowns(rulesVersion) {
   return rulesVersion >= 4;
 }
 
-/** Returns whether an agent or an operator can report the energy that an effect delivered. */
+/** Returns whether an agent can report the energy that an effect delivered. */
 export function hasDeliveryReports(rulesVersion) {
   return rulesVersion >= 4;
 }
