@@ -172,7 +172,7 @@ class ConsoleAccuracyTest extends ConsoleScenario {
     }
 
     @Test
-    void dropsTheDeliveriesOfAResourceThatNoLongerListsTheAgent() {
+    void showsTheDeclineOfADeliveryWhoseResourceNoLongerListsTheAgent() {
         List.of("kept", "reassigned").forEach(name -> putResource(home, name, "aggregator"));
         openClosingRound("reassignment", id -> {
             submitPledge(home, id, "kept", "{'resource': 'org-01:kept', 'kw': 60000}");
@@ -190,8 +190,8 @@ class ConsoleAccuracyTest extends ConsoleScenario {
                 .setTerms(resource.getTerms().toBuilder().clearAgents().addAgents("successor"))
                 .build()));
         respondToEffect(home, "org-01:kept", EFFECT_RESPONSE_DECLINED);
-        browser.waitForElementCount("#deliveries tbody tr", 1);
-        browser.waitForText("#deliveries", "org-01:kept Declined");
+        respondToEffect(home, "org-01:reassigned", EFFECT_RESPONSE_DECLINED);
+        browser.waitForText("#deliveries", "org-01:kept Declined", "org-01:reassigned Declined");
     }
 
     @Test
