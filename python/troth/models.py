@@ -277,6 +277,7 @@ class Effect(TypedDict):
     window: Window
     late: bool
     price_per_mwh: NotRequired[int]
+    stand_down_at: NotRequired[str]
 
 
 class DeclineFailure(TypedDict):

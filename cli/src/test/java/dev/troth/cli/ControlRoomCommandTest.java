@@ -122,6 +122,9 @@ class ControlRoomCommandTest {
         assertThat(commands.succeed("rounds --decided --organization org-01"))
                 .containsPattern("org-01:scheduled .*" + expectedPattern);
 
+        assertThat(commands.succeed("effects --active --resource org-01:scheduled-b"))
+                .containsPattern("delivers 1 MW .*; STAND-DOWN at");
+
         commands.succeed("end org-01:scheduled --reason test");
 
         assertThat(commands.succeed("show org-01:scheduled")).doesNotContain("BELOW TARGET");

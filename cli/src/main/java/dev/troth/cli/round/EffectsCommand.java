@@ -150,7 +150,7 @@ public final class EffectsCommand extends ClientCommand {
     }
 
     private static String describe(Effect effect) {
-        return Text.sanitize("%s: %s delivers %s during %s for %s%s%s"
+        return Text.sanitize("%s: %s delivers %s during %s for %s%s%s%s"
                 .formatted(
                         effect.getId(),
                         effect.getResource(),
@@ -158,6 +158,9 @@ public final class EffectsCommand extends ClientCommand {
                         Text.formatWindow(effect.getWindow()),
                         effect.getRoundId(),
                         effect.getPricePerMwh() == 0 ? "" : " at " + effect.getPricePerMwh() + " per MWh",
-                        effect.getLate() ? " (late)" : ""));
+                        effect.getLate() ? " (late)" : "",
+                        effect.getStandDownAtMillis() == 0
+                                ? ""
+                                : "; STAND-DOWN at " + Instant.ofEpochMilli(effect.getStandDownAtMillis())));
     }
 }

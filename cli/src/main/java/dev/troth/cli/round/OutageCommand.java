@@ -8,10 +8,13 @@ import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
 import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
+import dev.troth.proto.DeclineFailure;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.protocol.ApiException;
 import java.io.PrintWriter;
+import java.util.HashSet;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,16 +51,23 @@ public final class OutageCommand extends ClientCommand {
                 .setWindow(times.resolveWindow("--window", window))
                 .setReason(reason)
                 .build();
-        while (true) {
+        Set<String> failedIds = new HashSet<>();
+        boolean continues = true;
+        while (continues) {
             DeclineResourceResponse response = await(client.declineResource(request));
+            boolean hasNewFailure = failedIds.addAll(response.getFailuresList().stream()
+                    .map(DeclineFailure::getPledgeId)
+                    .toList());
+            // A pledge that fails must not keep the later ones in force, so only a repeat without progress ends the
+            // loop.
+            continues = response.getHasMore()
+                    && (response.getDeclinedCount() + response.getWithdrawnCount() > 0 || hasNewFailure);
             print(response, out -> printResponse(response, out));
-            if (response.getFailuresCount() > 0) {
+            if (!continues && response.getFailuresCount() > 0) {
                 throw new ApiException(response.getFailures(0).getError());
             }
-            if (!response.getHasMore()) {
-                return ExitStatus.SUCCESS;
-            }
         }
+        return ExitStatus.SUCCESS;
     }
 
     private static void printResponse(DeclineResourceResponse response, PrintWriter out) {

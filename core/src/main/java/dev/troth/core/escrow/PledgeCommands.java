@@ -159,7 +159,9 @@ final class PledgeCommands {
                     "no pledge with name=" + request.getName() + " was offered to round " + request.getRoundId());
         }
 
-        if (!resources.getOwner(pledge).isOperatedBy(caller)) {
+        boolean isOperator =
+                caller.getRole() == Role.ROLE_OPERATOR && block.rules().has(Feature.OPERATOR_WITHDRAWALS);
+        if (!isOperator && !resources.getOwner(pledge).isOperatedBy(caller)) {
             return denyPermission(caller, "withdraw pledge " + pledge.getId());
         }
         String successorId = pledge.getDetails().getReplacedBy();

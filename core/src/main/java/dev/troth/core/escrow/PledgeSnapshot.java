@@ -58,10 +58,17 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
 
     @Override
     public boolean isInForce(long nowMillis) {
-        return isEffectIssued()
-                && !isDeclined()
-                && !hasLostCondition()
-                && (standDownAtMillis == 0 || nowMillis < standDownAtMillis);
+        return isEffectIssued() && !hasLostCondition() && hasCommitment(nowMillis);
+    }
+
+    @Override
+    public boolean hasCommitment(long nowMillis) {
+        return isDeclinable() && (standDownAtMillis == 0 || nowMillis < standDownAtMillis);
+    }
+
+    @Override
+    public long getStandDownAtMillis() {
+        return standDownAtMillis;
     }
 
     @Override

@@ -198,6 +198,8 @@ public enum Feature {
     DISCARDED_ENERGY_OVERDRAWS(3),
     /** Any operator may cancel a round, not only its opener. */
     SHARED_CANCELLATION(4),
+    /** An operator may withdraw a pledge, which an outage needs while the pledge's round is open. */
+    OPERATOR_WITHDRAWALS(5),
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2);
 

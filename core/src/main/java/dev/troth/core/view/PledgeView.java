@@ -41,4 +41,14 @@ public interface PledgeView {
     default boolean isInForce(long nowMillis) {
         return false;
     }
+
+    /** As {@link #isInForce}, but also if the condition is lost or the effect was withheld. Its capacity is then still in use. */
+    default boolean hasCommitment(long nowMillis) {
+        return false;
+    }
+
+    /** Returns 0 unless its round has a stand-down. */
+    default long getStandDownAtMillis() {
+        return 0;
+    }
 }

@@ -64,7 +64,10 @@ public interface StateQueries {
     @Nullable
     PledgeView getPledge(String name);
 
-    /** Maps each pledge on a resource that overlaps {@code window} and can still get an effect to its round. It visits every own pledge of the unfinished rounds that overlap. */
+    /**
+     * Maps each pledge on a resource that can still get an effect during {@code window} to its round, earliest deadline
+     * first. Those that await the home's answer come last. It visits every own pledge of the unfinished rounds that overlap.
+     */
     Map<String, String> listUnissuedPledges(String resourceId, Window window);
 
     /**

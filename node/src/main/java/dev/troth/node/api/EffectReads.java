@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.view.BlockOutput;
+import dev.troth.core.view.PledgeView;
 import dev.troth.node.api.feed.AgentGrants;
 import dev.troth.node.api.feed.EffectFeed;
 import dev.troth.node.api.feed.FeedCursor;
@@ -13,6 +14,7 @@ import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
@@ -92,6 +94,7 @@ final class EffectReads {
             String resourceId,
             int limit,
             boolean includesWarnings,
+            boolean includesLost,
             long deadlineNanos,
             CompletionStage<?> callEnded) {}
 
@@ -138,8 +141,9 @@ final class EffectReads {
         subjects.forEach(subject -> waiters.signal(AGENT_KEY_PREFIX + subject));
     }
 
+    /** With {@code includesLost}, a listing of active effects also has the commitments that have lost their condition. */
     CompletableFuture<ListEffectsResponse> listEffects(
-            Caller caller, ListEffectsRequest request, CompletionStage<?> callEnded) {
+            Caller caller, ListEffectsRequest request, boolean includesLost, CompletionStage<?> callEnded) {
         FeedCursor cursor = FeedCursor.parse(replica.getOrganizationId(), request.getAfter());
         if (cursor == null) {
             throw createCursorError(request.getAfter());
@@ -158,6 +162,7 @@ final class EffectReads {
                 request.getResource(),
                 limit,
                 request.hasIncludeWarnings() ? request.getIncludeWarnings() : !request.getActive(),
+                includesLost,
                 environment.getMonotonicNanos() + waitNanos,
                 callEnded);
         return readView(poll, request.getStale()).thenCompose(view -> {
@@ -171,22 +176,24 @@ final class EffectReads {
 
     private CompletableFuture<ListEffectsResponse> readActive(Poll poll, FeedCursor cursor, FeedView view) {
         long nowMillis = new OrganizationTime(replica).getMillis();
-        FeedPage page = FeedPage.createForUnendedEffects(Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis);
+        FeedPage page = FeedPage.createForUnendedEffects(
+                Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis, poll.includesLost());
         return CompletableFuture.supplyAsync(
                         () -> page.toResponse(fillPage(page, poll.caller().getSubject(), cursor, view)
                                 .format(replica.getOrganizationId())),
                         queryExecutor)
                 .thenCompose(unended -> formerReads.filterPage(unended, page.getRemovalsByEffectId()))
-                .thenCompose(unended -> replica.read(
-                        true,
-                        queries -> unended.toBuilder()
-                                .clearEffects()
-                                .addAllEffects(unended.getEffectsList().stream()
-                                        .filter(effect -> Objects.requireNonNull(
-                                                        queries.getPledge(Identifiers.getName(effect.getId())))
-                                                .isInForce(nowMillis))
-                                        .toList())
-                                .build()));
+                .thenCompose(unended -> replica.read(true, queries -> {
+                    ListEffectsResponse.Builder active = unended.toBuilder().clearEffects();
+                    for (Effect effect : unended.getEffectsList()) {
+                        PledgeView pledge =
+                                Objects.requireNonNull(queries.getPledge(Identifiers.getName(effect.getId())));
+                        if (poll.includesLost() ? pledge.hasCommitment(nowMillis) : pledge.isInForce(nowMillis)) {
+                            active.addEffects(effect.toBuilder().setStandDownAtMillis(pledge.getStandDownAtMillis()));
+                        }
+                    }
+                    return active.build();
+                }));
     }
 
     private CompletableFuture<ListEffectsResponse> readOrWait(Poll poll, FeedCursor cursor, FeedView view) {

@@ -16,7 +16,7 @@ enum Permission {
     READ("read"),
     MANAGE_ROUNDS("open or cancel a round"),
     USE_RESOURCES("change a resource or pledge it"),
-    /** The state machine lets an operator only decline. */
+    /** The state machine lets an operator only decline, or withdraw as a part of an outage. */
     RESPOND("respond to an effect"),
     EXPORT("export a round"),
     READ_LOG("read blocks"),

@@ -9,12 +9,12 @@ import dev.troth.proto.Command;
 import dev.troth.proto.DeclineFailure;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
+import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One request to end everything that a resource has in a window. Each step is an ordinary call of the API, with its permission and limits. */
+/** One request to end everything that a resource has in a window. Each step is an ordinary call of the API, with its limits. */
 final class ResourceOutage {
     private static final int MAX_PLEDGE_COUNT = 100;
 
@@ -95,18 +95,23 @@ final class ResourceOutage {
                                 .setResource(resourceId)
                                 .setActive(true)
                                 .setAfter(cursor)
-                                .build())
+                                .build(),
+                        /* includesLost= */ true)
                 .thenCompose(page -> {
-                    Window window = request.getWindow();
                     page.getEffectsList().stream()
-                            .filter(effect -> effect.getWindow().getStartMillis() < window.getEndMillis()
-                                    && window.getStartMillis()
-                                            < effect.getWindow().getEndMillis())
+                            .filter(this::overlapsOutage)
                             .forEach(effect -> effectIds.add(effect.getId()));
                     return page.getHasMore() && effectIds.size() <= MAX_PLEDGE_COUNT
                             ? collectEffectIds(effectIds, page.getNextCursor())
                             : CompletableFuture.completedFuture(effectIds);
                 });
+    }
+
+    private boolean overlapsOutage(Effect effect) {
+        long endMillis =
+                effect.getStandDownAtMillis() == 0 ? effect.getWindow().getEndMillis() : effect.getStandDownAtMillis();
+        return effect.getWindow().getStartMillis() < request.getWindow().getEndMillis()
+                && request.getWindow().getStartMillis() < endMillis;
     }
 
     /** {@code roundId} is null for an issued effect. An open round refuses a decline. */
@@ -135,7 +140,8 @@ final class ResourceOutage {
                         WithdrawPledgeRequest.newBuilder()
                                 .setRoundId(roundId)
                                 .setName(Identifiers.getName(pledgeId))
-                                .build())
+                                .build(),
+                        Permission.RESPOND)
                 .thenApply(pledge -> {
                     if (pledge.getStatus() != PledgeStatus.PLEDGE_STATUS_WITHDRAWN) {
                         throw ApiErrors.createException(

@@ -334,7 +334,10 @@ public final class TrothService {
 
     /** Waits for the home's answer, or reports PENDING after a timeout. A refusal fails the future. */
     public CompletableFuture<Pledge> submitPledge(Caller caller, SubmitPledgeRequest request) {
-        return dispatch(caller, Command.newBuilder().setSubmitPledge(request).build());
+        return dispatch(
+                caller,
+                Permission.USE_RESOURCES,
+                Command.newBuilder().setSubmitPledge(request).build());
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
@@ -345,7 +348,14 @@ public final class TrothService {
 
     /** Waits for the home's answer, or reports {@code change_pending} after a timeout. A refusal fails the future. */
     public CompletableFuture<Pledge> withdrawPledge(Caller caller, WithdrawPledgeRequest request) {
-        return dispatch(caller, Command.newBuilder().setWithdrawPledge(request).build());
+        return withdrawPledge(caller, request, Permission.USE_RESOURCES);
+    }
+
+    CompletableFuture<Pledge> withdrawPledge(Caller caller, WithdrawPledgeRequest request, Permission permission) {
+        return dispatch(
+                caller,
+                permission,
+                Command.newBuilder().setWithdrawPledge(request).build());
     }
 
     public CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
@@ -353,12 +363,18 @@ public final class TrothService {
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
+        return listEffects(caller, request, /* includesLost= */ false);
+    }
+
+    CompletableFuture<ListEffectsResponse> listEffects(
+            Caller caller, ListEffectsRequest request, boolean includesLost) {
         return access.runLongPoll(caller, request.getWaitMillis(), callEnded -> {
             RecoveryFence.Read read = recoveryFence.beginRead(request.getAfter(), request.getStale());
             return effectReads
                     .listEffects(
                             caller,
                             request.toBuilder().setAfter(read.getFeedCursor()).build(),
+                            includesLost,
                             callEnded)
                     .thenApply(page -> page.toBuilder()
                             .setNextCursor(read.formatNextCursor(page.getNextCursor()))
@@ -564,8 +580,8 @@ public final class TrothService {
         }
     }
 
-    private CompletableFuture<Pledge> dispatch(Caller caller, Command command) {
-        return access.runCommand(caller, Permission.USE_RESOURCES, RequestCosts.estimateUnaryPledge(command), () -> {
+    private CompletableFuture<Pledge> dispatch(Caller caller, Permission permission, Command command) {
+        return access.runCommand(caller, permission, RequestCosts.estimateUnaryPledge(command), () -> {
             UnaryPledgeSink sink = new UnaryPledgeSink(decoder);
             PledgeCall.Group group = new PledgeCall.Group(caller, sink);
             pledges.dispatch(group, List.of(group.add(command, 0, 0)));

@@ -7,6 +7,7 @@ import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.StoredFormerAgent;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class FeedPage {
     private final int effectLimit;
     private final boolean includesWarnings;
     private long minEndMillis;
+    private boolean includesWithheld;
     private int skippedCount;
     private int byteCount;
     private Map<String, StoredFormerAgent> removalsByResourceId = Map.of();
@@ -36,10 +38,15 @@ public final class FeedPage {
         this.effectLimit = effectLimit;
     }
 
-    /** Returns a page that skips notices, warnings, and the effects that have ended at {@code nowMillis}. */
-    public static FeedPage createForUnendedEffects(int effectLimit, long nowMillis) {
+    /**
+     * Returns a page that skips notices, warnings, and the effects that have ended at {@code nowMillis}.
+     *
+     * @param includesWithheld whether it lists the id and window of each effect that a lost condition kept from the feed
+     */
+    public static FeedPage createForUnendedEffects(int effectLimit, long nowMillis, boolean includesWithheld) {
         FeedPage page = new FeedPage(effectLimit, /* includesWarnings= */ false);
         page.minEndMillis = nowMillis + 1;
+        page.includesWithheld = includesWithheld;
         return page;
     }
 
@@ -75,6 +82,14 @@ public final class FeedPage {
     }
 
     void add(long sequence, FeedEntry entry) {
+        if (includesWithheld
+                && entry instanceof FeedEntry.OfNotice(EffectNotice notice)
+                && notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST
+                && !notice.getIssued()
+                && notice.getWindow().getEndMillis() >= minEndMillis) {
+            response.addEffectsBuilder().setId(notice.getEffectId()).setWindow(notice.getWindow());
+            return;
+        }
         if (minEndMillis > 0
                 && !(entry instanceof FeedEntry.OfEffect(IssuedEffect issued)
                         && issued.window().getEndMillis() >= minEndMillis)) {
