@@ -8,4 +8,4 @@
 
 **Fix.** Any block that is known to be missing is fetched first when a read needs it. That also covers receipts, bundles and a peer's backlog.
 
-**Test.** `RepairOrderTest`. No cost is known.
+**Test.** `RepairOrderTest`. The process script passed 1 of 1. No cost is known.

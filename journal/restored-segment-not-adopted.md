@@ -9,7 +9,11 @@
 **Fix.** After a failed read or a lost object, the offloader's next pass reads the published manifest. If it differs, the usual adoption verifies every block in every store,
 and only then replaces the local manifest. The scrub that finds the loss still fails, and the next passes.
 
-Fetching the blocks from the restored replica was not built. It uploads them itself, as a follower after 10 minutes.
+The first version waited up to a minute for the block after the segment, as the adoption of a missing segment does. If that block's segment was lost too, only the waiting
+offloader could have adopted it. It now goes on, and its next pass takes both, the later one first.
+
+Fetching the blocks from the restored replica was not built. It uploads them itself, as a follower after 10 minutes in which the leader has published no segment.
+The process script passed in 1 of 2 runs. In the other, ten restarts never made the restored replica the leader, so it uploaded nothing within the script's 45 s.
 
 **Test.** `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost`.
 

@@ -9,6 +9,6 @@
 **Fix.** A pass probes before its first segment, with a key of its own, since the offloader can probe at the same time. A replica with no offloaded segment does not probe.
 An unreadable manifest is an error that the pass retries. It also makes the archive verify that manifest, which ends with either a readable one or a missing segment.
 
-**Tests.** `StoreScrubTest.failsIfAStoreIsReplacedByAnotherNameOfTheRemainingOne` and `repeatsASegmentWhoseManifestWasUnreadableOnce`.
+**Tests.** `StoreScrubTest.failsIfAStoreIsReplacedByAnotherNameOfTheRemainingOne` and `repeatsASegmentWhoseManifestWasUnreadableOnce`. The process script passed 1 of 1.
 
 **Cost.** One small write and read for each store and pass, and one more small object for each replica.

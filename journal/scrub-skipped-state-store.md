@@ -16,7 +16,7 @@ A replica with a damaged file is not ready and counts as incomplete, but goes on
 | Iterate over the rows | The block cache and the page cache hide a damaged device |
 | Halt and rebuild, as a failed read does | One scrub would halt both damaged replicas at once, which is the outage that it should prevent |
 
-**Tests.** `RocksStateStoreTest.verifiesTableFilesWithoutDiscardingTheDatabase` and `ArchiveScrubTest.reportsADamagedStateFileUntilAPassFindsNone`.
+**Tests.** `RocksStateStoreTest.verifiesTableFilesWithoutDiscardingTheDatabase` and `ArchiveScrubTest.reportsADamagedStateFileUntilAPassFindsNone`. The process script passed 1 of 1.
 
 **Cost** (argued). A scrub also reads the state store, on its own executor. `scrubbed_state_bytes` shows the progress; the command of 0.4.0 ignores it, and may time out on a large store.
 

@@ -14,7 +14,9 @@ last 2 s. Release 0.4.0 sends that flag too. The archive's complete height alone
 A member reports a block as certified up to 250 ms before it archives it. If it crashes then, the others make no copy, and its own is lost when it installs a snapshot. A member now also reports
 `archived_height`, which counts instead. For a member of release 0.4.0, which omits it, that window remains.
 
-**Tests.** `SpareBlockCopierTest.keepsAndAddsCopiesUntilTheMemberIsComplete` and `keepsCopiesIfTheMemberStopsReportingJustAfterItHasTheBlocks`. The process script passed 1 of 1.
+**Tests.** `SpareBlockCopierTest.keepsAndAddsCopiesUntilTheMemberIsComplete` and `keepsCopiesIfTheMemberStopsReportingJustAfterItHasTheBlocks`. The process script passed 1 of 1, before `archived_height` was added.
+`DeletionCheckTest` fails in all four of its scenarios if the log's retention and the `incomplete` rule are removed, and in three without `archived_height`. It does not run in the random schedules.
+`CertificateRecoveryTest` relied on a member with a stalled archive causing no spare copies, and now deletes them.
 
 **Cost** (argued). Every replica writes each new block twice for as long as any member is incomplete, which for a replacement can be days.
 See [spare copies fill the disk](spare-copies-fill-the-disk.md).

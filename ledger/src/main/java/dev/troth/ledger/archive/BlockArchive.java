@@ -218,6 +218,11 @@ public final class BlockArchive implements AutoCloseable {
         return blockHeight >= 1 && offloaded.containsSegment(Segment.fromHeight(blockHeight, blocksPerSegment));
     }
 
+    /** Records that the stores did not return the block at {@code blockHeight}. */
+    public void reportStoreFailure(long blockHeight) {
+        offloaded.markUnreadable(getSegment(blockHeight));
+    }
+
     /** Returns whether a read or a scrub has failed to get an object of the segment at {@code firstHeight}, since the last call. */
     public boolean pollStoreFailure(long firstHeight) {
         return offloaded.clearUnreadableMark(getSegment(firstHeight));
@@ -240,7 +245,7 @@ public final class BlockArchive implements AutoCloseable {
             }
             return offloaded.readStoredBlock(currentStore, getSegment(blockHeight), blockHeight);
         } catch (StoreException e) {
-            offloaded.markUnreadable(getSegment(blockHeight));
+            reportStoreFailure(blockHeight);
             throw new StoreException(
                     "the block at height=" + blockHeight + " is in the history stores: " + e.getMessage(), e);
         }

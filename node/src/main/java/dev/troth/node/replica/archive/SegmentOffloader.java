@@ -211,8 +211,15 @@ public final class SegmentOffloader {
         SegmentManifest published = SegmentAdoption.findPublishedManifest(archive, settings.store(), firstHeight);
         if (published == null || SegmentAdoption.isAdopted(archive, published)) {
             selectNextSegment();
+            return;
+        }
+        BlockHeader successor = findSuccessor();
+        if (successor == null) {
+            // Its segment may be lost too. The next pass adopts that one first.
+            archive.reportStoreFailure(firstHeight);
+            selectNextSegment();
         } else {
-            adoptDamagedSegment(published, /* pollCount= */ 0);
+            startAdoption(published, successor.getPreviousHash());
         }
     }
 
