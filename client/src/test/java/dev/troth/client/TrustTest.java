@@ -127,7 +127,9 @@ class TrustTest {
         assertRemovalIsDetected();
     }
 
+    /** It also shows an open fault: without a majority, even a status request fails at its timeout. */
     @Test
+    @Tag("known-issue")
     void sendsNoTokenWhileOnlyAMinorityAnswers() throws InterruptedException {
         serveProof(0, 0, 0);
         replicas.get(1).membershipHandler = replicas.get(2).membershipHandler = _ -> {

@@ -11,6 +11,7 @@ import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -31,6 +32,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
@@ -38,6 +41,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Sends an idempotent request to every address of its host, of which {@link HttpClient} alone would try only the first. */
 final class HttpsSender implements AutoCloseable {
@@ -69,24 +73,35 @@ final class HttpsSender implements AutoCloseable {
         }
     }
 
-    /** Completes with the first response, or with one address's failure if all fail. */
+    /**
+     * Completes with the first response, or with one address's failure if all fail. {@code request} must have a timeout.
+     * It also covers the response's body, whereas {@link HttpClient} applies it only to the headers.
+     */
     CompletableFuture<HttpResponse<byte[]>> sendRequest(HttpRequest request) {
+        long timeoutNanos = request.timeout().orElseThrow().toNanos();
         Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return executor.invokeAny(createAttempts(request, failures));
+                        return executor.invokeAny(
+                                createAttempts(request, failures), timeoutNanos, TimeUnit.NANOSECONDS);
                     } catch (ExecutionException e) {
-                        // A refused connection fails first, and would hide another address's certificate error.
-                        throw new CompletionException(failures.stream()
-                                .filter(failure -> !(failure instanceof ConnectException))
-                                .findFirst()
-                                .orElse(e.getCause()));
+                        throw selectFailure(failures, e.getCause());
+                    } catch (TimeoutException e) {
+                        throw selectFailure(failures, new HttpTimeoutException("request timed out"));
                     } catch (IOException | URISyntaxException | InterruptedException e) {
                         throw new CompletionException(e);
                     }
                 },
                 executor);
+    }
+
+    /** A refused connection fails first, and would hide another address's certificate error. */
+    private static CompletionException selectFailure(Queue<Throwable> failures, @Nullable Throwable fallback) {
+        return new CompletionException(failures.stream()
+                .filter(failure -> !(failure instanceof ConnectException))
+                .findFirst()
+                .orElse(fallback));
     }
 
     private List<Callable<HttpResponse<byte[]>>> createAttempts(HttpRequest request, Queue<Throwable> failures)

@@ -15,6 +15,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -37,7 +39,13 @@ class HttpsSenderTest {
                 .setCertValue(Buffer.buffer(identity.certificatePem()))
                 .setKeyValue(Buffer.buffer(identity.privateKeyPem()));
         port = vertx.createHttpServer(new HttpServerOptions().setSsl(true).setKeyCertOptions(keys))
-                .requestHandler(request -> request.response().end())
+                .requestHandler(request -> {
+                    if (request.path().equals("/unfinished")) {
+                        request.response().setChunked(true).write("{");
+                    } else {
+                        request.response().end();
+                    }
+                })
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
@@ -75,13 +83,27 @@ class HttpsSenderTest {
                 .hasCauseInstanceOf(ConnectException.class);
     }
 
+    @Test
+    void timesOutWithinTheBodyOfAResponse() {
+        assertThat(fetchStatusCode("a.north.test", "127.0.0.1", "127.0.0.1")).isEqualTo(200);
+
+        assertThatThrownBy(() ->
+                        fetchStatusCode("a.north.test", "/unfinished", Duration.ofSeconds(2), "127.0.0.1", "127.0.0.1"))
+                .hasCauseInstanceOf(HttpTimeoutException.class);
+    }
+
     private int fetchStatusCode(String host, String... addresses) {
+        return fetchStatusCode(host, "/", Duration.ofMinutes(1), addresses);
+    }
+
+    private int fetchStatusCode(String host, String path, Duration timeout, String... addresses) {
         try (var sender = new HttpsSender(
                 authority.getCertificatePem(),
                 Set.of(),
                 _ -> Stream.of(addresses).map(InetAddress::ofLiteral).toArray(InetAddress[]::new))) {
-            URI url = URI.create("https://" + host + ":" + port + "/");
-            return sender.sendRequest(HttpRequest.newBuilder(url).build())
+            URI url = URI.create("https://" + host + ":" + port + path);
+            return sender.sendRequest(
+                            HttpRequest.newBuilder(url).timeout(timeout).build())
                     .join()
                     .statusCode();
         }
