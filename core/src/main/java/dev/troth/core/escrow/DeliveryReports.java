@@ -11,6 +11,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.DeliveryReported;
 import dev.troth.proto.ReportDeliveryRequest;
 import java.time.Instant;
+import java.util.function.Predicate;
 
 /** Decides the command that reports or corrects the energy that an effect delivered. */
 final class DeliveryReports {
@@ -20,7 +21,12 @@ final class DeliveryReports {
     private DeliveryReports() {}
 
     static CommandDecision decideReport(
-            Caller caller, ReportDeliveryRequest request, Participation round, OwnPledge pledge, BlockContext block) {
+            Caller caller,
+            ReportDeliveryRequest request,
+            Participation round,
+            OwnPledge pledge,
+            BlockContext block,
+            Predicate<String> isDisconnectedHome) {
         if (!round.getRules().has(Feature.CONTINGENCIES)) {
             return refuseState(
                     request,
@@ -36,6 +42,12 @@ final class DeliveryReports {
         int version = pledge.getDetails().getDeliveryVersion();
         if (version > 0 && pledge.getDetails().getDeliveredKwh() == request.getDeliveredKwh()) {
             return reply(pledge.toView());
+        }
+        if (block.rules().has(Feature.REFUSED_UNSENDABLE_REPORTS) && isDisconnectedHome.test(round.getHomeId())) {
+            return refuseState(
+                    request,
+                    "cannot be reported to its home, " + round.getHomeId()
+                            + ", because that is retired or this organization has left");
         }
         if (request.getIfVersion() != version) {
             return refuseState(

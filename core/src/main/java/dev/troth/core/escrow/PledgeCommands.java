@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,7 +207,11 @@ final class PledgeCommands {
     }
 
     CommandDecision decideDelivery(
-            Caller caller, ReportDeliveryRequest request, Map<String, PledgeNameRow> storedNames, BlockContext block) {
+            Caller caller,
+            ReportDeliveryRequest request,
+            Map<String, PledgeNameRow> storedNames,
+            BlockContext block,
+            Predicate<String> isDisconnectedHome) {
         String name = Identifiers.getName(request.getEffectId());
         OwnPledge pledge = findPledge(name, storedNames);
         if (isHiddenFrom(caller, name, storedNames, block)
@@ -216,7 +221,7 @@ final class PledgeCommands {
         return pledge == null || !pledge.isEffectIssued()
                 ? refuse(ERROR_CODE_NOT_FOUND, "effect_id=" + request.getEffectId() + " was not issued")
                 : DeliveryReports.decideReport(
-                        caller, request, getRound(pledge.getRound().getId()), pledge, block);
+                        caller, request, getRound(pledge.getRound().getId()), pledge, block, isDisconnectedHome);
     }
 
     /** Returns whether {@code caller} is an agent, and {@code name} is bound to a pledge on another agent's resource. */

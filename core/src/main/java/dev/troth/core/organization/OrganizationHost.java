@@ -4,7 +4,6 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
 import static dev.troth.proto.Role.ROLE_ADMIN;
-import static dev.troth.proto.StreamControl.STREAM_CONTROL_END_OF_EPOCH;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_NEW_RULES;
 
 import dev.troth.core.actor.EventLog;
@@ -181,7 +180,7 @@ public final class OrganizationHost {
         KeySet keySet = nextKeySet;
         nextKeySet = null;
         if (keySet != null) {
-            organizationIds.forEach(receiver -> streams.sendControl(receiver, STREAM_CONTROL_END_OF_EPOCH));
+            organizationIds.forEach(receiver -> streams.sendEpochEnd(receiver, log.getRules()));
         }
         return keySet;
     }

@@ -28,22 +28,27 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABANDONED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_CLOSE;
+import static dev.troth.proto.StreamControl.STREAM_CONTROL_END_OF_EPOCH;
 import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_PARTLY_ABANDONED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
+import dev.troth.proto.Command;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Event;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.Round;
+import dev.troth.proto.StreamMessage;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetirementTest extends Scenario {
     private static final String ROUND = "home:peak";
@@ -249,6 +254,41 @@ class RetirementTest extends Scenario {
     }
 
     @Test
+    void sendsTheEndOfAKeyEpochToAPeerThatIsStillRetiring() {
+        federation.executeCommands(
+                "home",
+                OPERATOR,
+                IntStream.range(0, 2_500)
+                        .mapToObj(index -> createOpen("home:r" + index, createRoundTerms(10)))
+                        .toList());
+        federation.runFor(1_000);
+        Command change = Command.newBuilder()
+                .setChangeKeySet(OrganizationTest.createKeySet(1))
+                .build();
+
+        federation.executeCommands("north", ADMIN, List.of(createRetire("home"), change));
+        federation.runFor(10_000);
+
+        assertThat(federation.getOrganization("north").sent.get("home"))
+                .extracting(StreamMessage::getControl)
+                .endsWith(STREAM_CONTROL_END_OF_EPOCH, STREAM_CONTROL_CLOSE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "home"})
+    void refusesADeliveryReportThatCannotReachTheHomeButNotARepeat(String retiredId) {
+        submitAccepted(ROUND, "p", createFirm("east:plant", 60));
+        federation.runUntil(START + 2 * HOUR);
+        assertThat(reportDelivery(5, 0)).isInstanceOf(CommandResult.OfPledge.class);
+
+        retireOrganization("east", retiredId);
+
+        assertThat(getRefusal(reportDelivery(7, 1)).getMessage()).contains("cannot be reported to its home");
+        assertThat(reportDelivery(5, 0)).isInstanceOf(CommandResult.OfPledge.class);
+        assertThat(getPledge("east:p").getDeliveredKwh()).isEqualTo(5);
+    }
+
+    @Test
     void leavesOnlyAfterItsLastWindow() {
         submitAccepted(ROUND, "p", createFirm("east:plant", 60));
         assertThat(retireOrganization("east", "east").getWaitingFor()).contains("the pledges to round " + ROUND);
@@ -303,6 +343,15 @@ class RetirementTest extends Scenario {
     private void submitDependentPledges() {
         submitAccepted(ROUND, "base", createFirm("west:plant", 30));
         submitAccepted(ROUND, "dependent", createFirm("east:plant", 30).setCondition(requirePledge("west:base")));
+    }
+
+    private CommandResult reportDelivery(long deliveredKwh, int ifVersion) {
+        Command.Builder command = Command.newBuilder();
+        command.getReportDeliveryBuilder()
+                .setEffectId("east:p")
+                .setDeliveredKwh(deliveredKwh)
+                .setIfVersion(ifVersion);
+        return federation.execute("east", AGENT, command.build());
     }
 
     private Retirement retireOrganization(String organizationId, String retiredId) {

@@ -189,8 +189,16 @@ final class Administration {
                     }
                     return replica.read(false, _ -> true);
                 })
-                .thenCompose(_ -> commands.execute(
-                        caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization)))
+                .thenCompose(_ -> {
+                    if (replica.isRetired(organization.getId())) {
+                        throw ApiErrors.createException(
+                                ErrorCode.ERROR_CODE_INVALID_STATE,
+                                "organization id=" + organization.getId()
+                                        + " is retired, which is permanent; it can join again only under a new id");
+                    }
+                    return commands.execute(
+                            caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization));
+                })
                 .thenApply(_ -> organization);
     }
 

@@ -51,8 +51,7 @@ final class ArchiveReads {
         }
         return replica.read(false, queries -> Optional.ofNullable(queries.getRoundSummary(roundId)))
                 .thenApply(round -> {
-                    long height = round.orElseThrow(() ->
-                                    new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId)))
+                    long height = round.orElseThrow(() -> new ApiException(UnknownRounds.createError(replica, roundId)))
                             .getLastEventHeight();
                     BlockHistory history = replica.getHistory();
                     return output -> new BundleExporter(history::readBlock, history::getKeyHistory)

@@ -285,7 +285,7 @@ final class PledgeDispatcher {
                 .forEach(replica::requestAnnouncements);
         submissionsByUnknownRound.forEach((roundId, waiting) ->
                 roundWaiters.register(List.of(roundId), deadlineNanos, () -> submit(waiting), () -> {
-                    ApiError error = UnknownRounds.createError(replica.getOrganizationId(), roundId);
+                    ApiError error = UnknownRounds.createError(replica, roundId);
                     waiting.forEach(submission -> fail(submission.call(), error));
                     flush();
                 }));

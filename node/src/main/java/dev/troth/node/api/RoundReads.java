@@ -252,7 +252,7 @@ final class RoundReads {
     private CompletableFuture<Void> sendViews(String roundId, Snapshot snapshot) {
         RoundView view = snapshot.view();
         if (view == null) {
-            throw new ApiException(UnknownRounds.createError(replica.getOrganizationId(), roundId));
+            throw new ApiException(UnknownRounds.createError(replica, roundId));
         }
         return receipts.read(view.getOutcomeLocation())
                 .thenAcceptAsync(

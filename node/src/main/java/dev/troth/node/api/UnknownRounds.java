@@ -1,5 +1,6 @@
 package dev.troth.node.api;
 
+import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
 import dev.troth.protocol.ApiErrors;
@@ -9,10 +10,16 @@ import dev.troth.protocol.Identifiers;
 final class UnknownRounds {
     private UnknownRounds() {}
 
-    static ApiError createError(String organizationId, String roundId) {
+    static ApiError createError(ReplicaService replica, String roundId) {
+        String organizationId = replica.getOrganizationId();
         ApiError error = ApiErrors.create(
                 ErrorCode.ERROR_CODE_UNKNOWN_ROUND, "round_id " + roundId + " is unknown to " + organizationId);
         String homeId = Identifiers.getOrganizationId(roundId);
+        if (!homeId.equals(organizationId) && replica.isRetired(homeId)) {
+            return error.toBuilder()
+                    .setMessage(error.getMessage() + ", and its home, " + homeId + ", is retired")
+                    .build();
+        }
         return homeId.equals(organizationId)
                 ? error
                 : Futures.makeRetryable(

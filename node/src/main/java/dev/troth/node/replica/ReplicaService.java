@@ -85,6 +85,12 @@ public interface ReplicaService {
     /** Returns false only if {@code organizationId} is known to be unreachable. */
     boolean isReachable(String organizationId);
 
+    /** Returns whether {@code organizationId} is leaving, retiring or retired, as of the last certified block. */
+    default boolean isRetired(String organizationId) {
+        return getStatus().getRetirementsList().stream()
+                .anyMatch(retirement -> retirement.getId().equals(organizationId));
+    }
+
     /** Asks {@code homeId} to send the announcements that it is batching. It ignores an id that is not a peer's. */
     void requestAnnouncements(String homeId);
 
