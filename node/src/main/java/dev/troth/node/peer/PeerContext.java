@@ -23,6 +23,7 @@ final class PeerContext {
     private final SpareConnections spareConnections;
     private final PeerDirectory directory;
     private final RetirementTable retirements = new RetirementTable();
+    private final ReceptionMonitor reception = new ReceptionMonitor();
     private volatile @Nullable ChainState chainState;
 
     PeerContext(Environment environment, String organizationId, String replicaId, Federation federation) {
@@ -104,6 +105,10 @@ final class PeerContext {
 
     RetirementTable getRetirements() {
         return retirements;
+    }
+
+    ReceptionMonitor getReception() {
+        return reception;
     }
 
     PeerDirectory getDirectory() {

@@ -24,6 +24,7 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
+import dev.troth.proto.GroupReportOrBuilder;
 import dev.troth.proto.Member;
 import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
@@ -247,7 +248,7 @@ public final class PeerStreams implements Projection {
         return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.ANY_REPORT).start();
     }
 
-    /** Returns false only if the leader has had no working route from that organization for some seconds. */
+    /** Returns false only if the leader has had no working route from that organization, or that one none from this, for some seconds. */
     public boolean isReachable(String organizationId) {
         return statuses.isReachable(organizationId);
     }
@@ -341,6 +342,8 @@ public final class PeerStreams implements Projection {
 
     private void onTick() {
         long intervalMillis = context.getSettings().getHeartbeatIntervalMillis();
+        // Before its first block, an organization has no round to which a peer could pledge.
+        context.getReception().onTick(intervalMillis, receiver.get() != null || context.getHeight() == 0);
         GroupReport.Builder report = GroupReport.newBuilder();
         if (tickCount++ % (1_000 / intervalMillis) == 0) {
             report.addAllPeerEpochEnds(context.getDirectory().retainPendingEpochEnds(context.getInboxState()));
@@ -382,9 +385,14 @@ public final class PeerStreams implements Projection {
         }
     }
 
-    private void publishStatuses(List<PeerStatus> peerStatuses) {
-        statuses.update(peerStatuses);
-        broadcastReport(GroupReport.newBuilder().addAllPeers(peerStatuses));
+    private void publishStatuses(GroupReport.Builder report) {
+        recordLeaderReport(report);
+        broadcastReport(report);
+    }
+
+    private void recordLeaderReport(GroupReportOrBuilder report) {
+        statuses.update(report.getPeersList());
+        context.getReception().onLeaderReport(report.getSilentPeerIdsList());
     }
 
     private boolean flushIfReceiving(String senderId) {
@@ -399,6 +407,7 @@ public final class PeerStreams implements Projection {
         report.setCertifiedHeight(context.getHeight())
                 .setRelease(Release.VERSION)
                 .setArchivedHeight(history.getDurableHeight())
+                .setLeaderless(context.getReception().isLeaderless())
                 .setIncomplete(!hasCompleteCopy);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }
@@ -406,6 +415,7 @@ public final class PeerStreams implements Projection {
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
         group.onReport(senderId, report);
+        context.getReception().onMemberReport(report.getLeaderless());
         report.getConfirmedRotations()
                 .getFingerprintsMap()
                 .forEach(rollbackDetector.getConfirmations()::recordConfirmation);
@@ -422,7 +432,7 @@ public final class PeerStreams implements Projection {
             flushIfReceiving(report.getFlushSenderId());
         }
         if (report.getPeersCount() > 0 && receiver.get() == null) {
-            statuses.update(report.getPeersList());
+            recordLeaderReport(report);
         }
     }
 }

@@ -49,6 +49,9 @@ final class ReceivedStream {
     /** A sender normally learns a new key set from the stream within this time. */
     private static final long KEY_HISTORY_INTERVAL_MILLIS = 3_000;
 
+    /** A longer round trip may have waited in a queue in one direction, so it only bounds the clock skew. */
+    private static final long MAX_SYMMETRIC_ROUND_TRIP_MILLIS = 200;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
 
     private final StreamReceiver receiver;
@@ -178,9 +181,17 @@ final class ReceivedStream {
         return cursor.getReceivedCount() < certifiedCount ? null : report.build();
     }
 
+    /** Also tests the opposite direction, because a sender that receives nothing answers no pledge. */
+    Reachability getTwoWayReachability() {
+        Subscription route = routes.getLastWorking();
+        return route != null && route.heartbeat.getNotReceiving()
+                ? Reachability.REACHABILITY_UNREACHABLE
+                : routes.getReachability();
+    }
+
     /** Returns the status in the form of a {@code GroupReport}. */
     PeerStatus.Builder createStatus() {
-        Reachability reachability = routes.getReachability();
+        Reachability reachability = getTwoWayReachability();
         PeerStatus.Builder status =
                 PeerStatus.newBuilder().setOrganizationId(sender).setReachability(reachability);
         Subscription route = routes.getLastWorking();
@@ -300,7 +311,10 @@ final class ReceivedStream {
             roundTripMillis = Math.max(
                     0, TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - heartbeat.getRequestNanos()));
             sustainedRoundTripMillis = Math.min(previousMillis, roundTripMillis);
-            clockSkewMillis = heartbeat.getWallMillis() + roundTripMillis / 2 - environment.getWallMillis();
+            long minSkewMillis = heartbeat.getWallMillis() - environment.getWallMillis();
+            clockSkewMillis = roundTripMillis <= MAX_SYMMETRIC_ROUND_TRIP_MILLIS
+                    ? minSkewMillis + roundTripMillis / 2
+                    : Math.clamp(clockSkewMillis, minSkewMillis, minSkewMillis + roundTripMillis);
             measured = true;
             subscription.firstAnswerMillis = 0;
         }

@@ -403,8 +403,8 @@ final class RouteSelector {
         return active != null && !active.relayed && isHealthy() ? active.link : null;
     }
 
-    List<ReplicaLink> listDirectLinks() {
-        return links.listDirectLinks();
+    SenderLinks getLinks() {
+        return links;
     }
 
     private boolean isHealthy() {
@@ -565,7 +565,7 @@ final class RouteSelector {
     }
 
     private void connectOtherReplica(ReplicaLink link, RandomGenerator random) {
-        List<ReplicaLink> others = receiver.listDirectLinks(link.getOrganizationId());
+        List<ReplicaLink> others = receiver.listAlternativeLinks(link);
         others.removeIf(other -> other.connectsTo(link.getMember()) || !other.isAvailable());
         if (!others.isEmpty()) {
             connectRelay(others.get(random.nextInt(others.size())), random);

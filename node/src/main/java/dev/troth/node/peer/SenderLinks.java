@@ -46,11 +46,21 @@ final class SenderLinks {
     }
 
     List<ReplicaLink> listDirectLinks() {
-        List<ReplicaLink> direct = new ArrayList<>();
+        return listLinks(null);
+    }
+
+    List<ReplicaLink> listProxiedLinks() {
+        List<ReplicaLink> proxied = new ArrayList<>();
+        listProxyIds().forEach(proxyId -> proxied.addAll(listLinks(proxyId)));
+        return proxied;
+    }
+
+    private List<ReplicaLink> listLinks(@Nullable String proxyId) {
+        List<ReplicaLink> selected = new ArrayList<>();
         for (int attempt = 0; attempt < members.size(); attempt++) {
-            direct.add(getLink(null, attempt));
+            selected.add(getLink(proxyId, attempt));
         }
-        return direct;
+        return selected;
     }
 
     /** Returns the other replicas of this organization. */

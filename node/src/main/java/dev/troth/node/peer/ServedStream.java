@@ -177,6 +177,7 @@ final class ServedStream implements StreamSession {
             sendResponse(StreamResponse.newBuilder()
                     .setHeartbeat(heartbeat
                             .setCurrent(server.isCurrent() && !readFailed)
+                            .setNotReceiving(!context.getReception().isReceiving(receiver))
                             .setSentCount(server.getSentCount(receiver))
                             .setChainHashPrefix(
                                     encryptor == null ? server.getChainHashPrefix(receiver) : ByteString.EMPTY)

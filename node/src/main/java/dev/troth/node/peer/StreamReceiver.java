@@ -5,8 +5,8 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ConflictEvidence;
+import dev.troth.proto.GroupReport;
 import dev.troth.proto.Organization;
-import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.RelayedResponse;
@@ -23,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ final class StreamReceiver {
     private final RelayGrants grants;
     private final EvidenceStore evidence;
     private final StreamSuspensions suspensions;
-    private final Consumer<List<PeerStatus>> statusListener;
+    private final Consumer<GroupReport.Builder> statusListener;
     private final Consumer<Slice> onSliceQueued;
     private final SliceQueue slices;
     private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
@@ -66,7 +67,7 @@ final class StreamReceiver {
             RelayGrants grants,
             EvidenceStore evidence,
             StreamSuspensions suspensions,
-            Consumer<List<PeerStatus>> statusListener,
+            Consumer<GroupReport.Builder> statusListener,
             Consumer<Slice> onSliceQueued) {
         this.context = context;
         this.executor = executor;
@@ -165,9 +166,10 @@ final class StreamReceiver {
                 .orElse(0);
     }
 
-    /** Returns the direct links to all replicas of the peer {@code organizationId}. */
-    List<ReplicaLink> listDirectLinks(String organizationId) {
-        return getStream(organizationId).getRoutes().listDirectLinks();
+    /** Returns the links to all replicas of {@code link}'s organization: proxied ones if it is proxied, and otherwise direct ones. */
+    List<ReplicaLink> listAlternativeLinks(ReplicaLink link) {
+        SenderLinks links = getStream(link.getOrganizationId()).getRoutes().getLinks();
+        return link.getProxyId() == null ? links.listDirectLinks() : links.listProxiedLinks();
     }
 
     long getRoundTripMillis(String organizationId) {
@@ -286,18 +288,21 @@ final class StreamReceiver {
 
     private List<Reachability> listReachability() {
         return streams.values().stream()
-                .map(stream -> stream.getRoutes().getReachability())
+                .flatMap(stream -> Stream.of(stream.getRoutes().getReachability(), stream.getTwoWayReachability()))
                 .toList();
     }
 
     private void reportStatuses() {
         reportAgeMillis = 0;
         reportedReachability = listReachability();
-        List<PeerStatus> statuses = new ArrayList<>();
-        streams.forEach((sender, stream) -> statuses.add(stream.createStatus()
-                .addAllConflicts(evidence.getConflicts(sender))
-                .build()));
-        statusListener.accept(statuses);
+        GroupReport.Builder report = GroupReport.newBuilder();
+        streams.forEach((sender, stream) -> {
+            report.addPeers(stream.createStatus().addAllConflicts(evidence.getConflicts(sender)));
+            if (stream.getRoutes().getReachability() == Reachability.REACHABILITY_UNREACHABLE) {
+                report.addSilentPeerIds(sender);
+            }
+        });
+        statusListener.accept(report);
     }
 
     private void closeRetiredStreams() {

@@ -1,0 +1,96 @@
+package dev.troth.testkit.simulation.federation;
+
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
+import static dev.troth.proto.Reachability.REACHABILITY_UNREACHABLE;
+import static dev.troth.testkit.simulation.Identities.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.Reachability;
+import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.protocol.ApiException;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What a participant answers while a home certifies nothing, and after it has retired that home. */
+class UnavailableHomeTest extends TwoOrganizationScenario {
+    @Test
+    void refusesNewPledgesWhileTheHomesRunningReplicasHaveNoLeader() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        Runnable endOutage = home.getReplicas().get(2).beginOutage(SimulatedMachine::crash);
+        home.getReplicas().get(1).beginOutage(SimulatedMachine::crash).run();
+
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(getHomeReachability()).isEqualTo(REACHABILITY_UNREACHABLE);
+        assertRefused(getReplica(0), submit("held"), ERROR_CODE_UNAVAILABLE);
+
+        endOutage.run();
+        waitUntilReady(home);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(call(getReplica(0), submit("held")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    /** Passes while the fault exists: a leader that receives the stream counts as answering it. */
+    @Test
+    @Tag("known-issue")
+    void holdsCapacityForAHomeWhoseLeaderCertifiesNothing() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        home.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofMinutes(2)));
+        var _ = send(getReplica(0), submit("first"));
+        simulation.runFor(Duration.ofSeconds(20));
+
+        // Expected failure: the home should be unreachable, and this pledge refused.
+        assertThat(getHomeReachability()).isEqualTo(Reachability.REACHABILITY_REACHABLE);
+        assertThat(call(getReplica(0), submit("held")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_PENDING);
+    }
+
+    @Test
+    void refusesAPledgeToAnUnknownRoundOfARetiredHomeWithoutARetry() {
+        assertUnknownRound(/* isRetryable= */ true);
+
+        retireHome();
+
+        assertUnknownRound(/* isRetryable= */ false);
+    }
+
+    @Test
+    void refusesToAdmitARetiredOrganization() {
+        var description = home.getDescription();
+        call(getReplica(0), service -> service.addOrganization(ADMIN, description));
+
+        retireHome();
+
+        assertRefused(getReplica(1), service -> service.addOrganization(ADMIN, description), ERROR_CODE_INVALID_STATE);
+    }
+
+    private void assertUnknownRound(boolean isRetryable) {
+        assertThatThrownBy(() -> call(getReplica(0), submit("p")))
+                .cause()
+                .isInstanceOfSatisfying(ApiException.class, e -> {
+                    assertThat(e.getError().getCode()).isEqualTo(ERROR_CODE_UNKNOWN_ROUND);
+                    assertThat(e.getError().getRetryable()).isEqualTo(isRetryable);
+                });
+    }
+
+    private void retireHome() {
+        var request = RetireOrganizationRequest.newBuilder()
+                .setId("org-1")
+                .setReason("lost")
+                .setForce(true)
+                .build();
+        call(getReplica(0), service -> service.retireOrganization(ADMIN, request));
+    }
+
+    private Reachability getHomeReachability() {
+        return getReplica(0).getStatus().getPeers(0).getReachability();
+    }
+}
