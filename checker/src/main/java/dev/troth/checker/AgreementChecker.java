@@ -329,7 +329,7 @@ final class AgreementChecker {
             AutomaticDeclines.checkDeclinedBy(
                     participation,
                     local,
-                    Objects.requireNonNull(federation.organizations().get(organizationId)).blockTimesMillis,
+                    Objects.requireNonNull(federation.organizations().get(organizationId)),
                     settledByMillis,
                     violations);
         }

@@ -9,7 +9,6 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.DeclineCause;
 import dev.troth.proto.StreamMessage;
-import java.util.NavigableSet;
 
 /** Checks that an owner declines an effect for a stand-down or a missing acknowledgement when that is due, and not earlier. */
 final class AutomaticDeclines {
@@ -35,20 +34,37 @@ final class AutomaticDeclines {
         }
     }
 
+    /** Takes the pledge's state before its acknowledgement. */
+    static void checkAcknowledgement(
+            Participation round, LocalPledge pledge, BlockContext block, Violations violations) {
+        long dueMillis = Math.min(round.standDownMillis, getTimeoutMillis(round, pledge));
+        if (block.getVersion().includesVersion5()
+                && block.getTimeMillis() >= dueMillis
+                && block.getTimeMillis() < pledge.window.getEndMillis()) {
+            violations.add(
+                    STAND_DOWN,
+                    "number %d of %s was acknowledged after its decline was due",
+                    pledge.number,
+                    round.roundId);
+        }
+    }
+
     /** Takes the pledge's state at the end of the log. */
     static void checkDeclinedBy(
-            Participation round,
-            LocalPledge pledge,
-            NavigableSet<Long> blockTimesMillis,
-            long timeMillis,
-            Violations violations) {
+            Participation round, LocalPledge pledge, OrganizationModel owner, long timeMillis, Violations violations) {
         long dueMillis = Math.min(round.standDownMillis, getTimeoutMillis(round, pledge));
-        // No timer declines an effect after its window, so an outage until then excuses the owner.
-        Long blockMillis = blockTimesMillis.ceiling(dueMillis);
+        // An outage until the window's end excuses the owner, except for a stand-down in rules version 5.
+        Long blockMillis = owner.blockTimesMillis.ceiling(dueMillis);
+        Long standDownBlockMillis = owner.blockTimesMillis.ceiling(round.standDownMillis);
+        boolean isStandDownRequired = round.standDownMillis < pledge.window.getEndMillis()
+                && standDownBlockMillis != null
+                && standDownBlockMillis > owner.version5Millis
+                && standDownBlockMillis <= timeMillis;
         if (pledge.isCommitted()
                 && !pledge.isCancelled()
                 && dueMillis <= timeMillis
-                && (blockMillis == null ? dueMillis : blockMillis) < pledge.window.getEndMillis()) {
+                && (isStandDownRequired
+                        || (blockMillis == null ? dueMillis : blockMillis) < pledge.window.getEndMillis())) {
             violations.add(
                     STAND_DOWN, "number %d of %s was not declined at %d", pledge.number, round.roundId, dueMillis);
         }

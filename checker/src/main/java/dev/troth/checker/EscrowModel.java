@@ -17,6 +17,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Disposition;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.LockChanged;
@@ -188,6 +189,9 @@ final class EscrowModel {
                 if (round != null) {
                     AutomaticDeclines.checkCause(
                             round, pledge, event.getEffectResponded().getCause(), block, violations);
+                    if (event.getEffectResponded().getResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED) {
+                        AutomaticDeclines.checkAcknowledgement(round, pledge, block, violations);
+                    }
                 }
                 effects.applyResponse(
                         getId(name), pledge, event.getEffectResponded().getResponse(), block);

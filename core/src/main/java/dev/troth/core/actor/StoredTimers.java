@@ -76,6 +76,10 @@ public final class StoredTimers {
         return first;
     }
 
+    public @Nullable Timer findTimer(String roundId) {
+        return timersByRound.get(roundId);
+    }
+
     public boolean isEmpty() {
         return timersByRound.isEmpty();
     }

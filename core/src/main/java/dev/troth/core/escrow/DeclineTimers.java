@@ -8,6 +8,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.StoredTimers;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Declines the effects of a round that stands down, and those that are not acknowledged within {@code acknowledge_within}. */
 final class DeclineTimers {
@@ -84,7 +86,7 @@ final class DeclineTimers {
                 int index = Objects.requireNonNull(round.getPledges().findPledge(number, 0))
                         .getIndex();
                 acknowledgements.addTimer(
-                        new StoredTimers.Timer(nowMillis + withinMillis, round.getId() + INDEX_SEPARATOR + index));
+                        new StoredTimers.Timer(nowMillis + withinMillis, getOwnTimerKey(round, index)));
             }
         }
     }
@@ -113,9 +115,8 @@ final class DeclineTimers {
             List<OwnPledge> pledges = separator < 0
                     ? round.getPledges().listPledges()
                     : List.of(round.getPledges().getPledge(Integer.parseInt(key.substring(separator + 1))));
-            Predicate<OwnPledge> isOverdue = pledge -> pledge.isEffectIssued()
-                    && pledge.getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED
-                    && (separator >= 0 || !hasOwnTimer(pledge));
+            Predicate<OwnPledge> isOverdue =
+                    pledge -> isUnacknowledged(pledge) && (separator >= 0 || !hasOwnTimer(pledge));
             remainingWork -= declineEffects(
                     round,
                     pledges,
@@ -126,6 +127,21 @@ final class DeclineTimers {
                     acknowledgements,
                     timer);
         }
+    }
+
+    /** Does for one pledge what its due timers would do, which fire only after a block's commands, and within a work limit. */
+    void declineIfDue(Participation round, OwnPledge pledge, BlockContext block) {
+        String key = hasOwnTimer(pledge) ? getOwnTimerKey(round, pledge.getIndex()) : round.getId();
+        boolean standsDown =
+                pledge.isDeclinable() && isApplicable(standDowns, standDowns.findTimer(round.getId()), round, block);
+        if (!standsDown
+                && !(isUnacknowledged(pledge)
+                        && isApplicable(acknowledgements, acknowledgements.findTimer(key), round, block))) {
+            return;
+        }
+        Effects effects = new Effects(round, round.getRemainingKw());
+        effects.addResponse(pledge, standsDown ? createStandDownResponse(round) : createTimeoutResponse(round), block);
+        recorder.accept(round, effects.getChanges());
     }
 
     long getNextTimerMillis() {
@@ -151,8 +167,7 @@ final class DeclineTimers {
             long maxCount,
             StoredTimers timers,
             StoredTimers.Timer timer) {
-        // The plants have delivered by then, which a decline would deny.
-        if (block.timeMillis() >= round.getWindow().getEndMillis()) {
+        if (!isApplicable(timers, timer, round, block)) {
             return TIMER_COST;
         }
 
@@ -166,6 +181,28 @@ final class DeclineTimers {
             recorder.accept(round, effects.getChanges());
         }
         return (long) TIMER_COST + due.size() + pledges.size() / VISITS_PER_DECLINE;
+    }
+
+    /**
+     * Returns whether {@code timer} is due, and not too late: after the window the plants have delivered, which a decline
+     * would deny. The agents had a stand-down's time as a warning, so they stopped then, even if this organization was down.
+     */
+    private boolean isApplicable(
+            StoredTimers timers, StoredTimers.@Nullable Timer timer, Participation round, BlockContext block) {
+        if (timer == null || timer.dueMillis() > block.timeMillis()) {
+            return false;
+        }
+        boolean wasAnnounced = timers.equals(standDowns) && block.rules().has(Feature.CHECKED_DEADLINES);
+        return (wasAnnounced ? timer.dueMillis() : block.timeMillis())
+                < round.getWindow().getEndMillis();
+    }
+
+    private static boolean isUnacknowledged(OwnPledge pledge) {
+        return pledge.isEffectIssued() && pledge.getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED;
+    }
+
+    private static String getOwnTimerKey(Participation round, int index) {
+        return round.getId() + INDEX_SEPARATOR + index;
     }
 
     private static boolean hasOwnTimer(OwnPledge pledge) {

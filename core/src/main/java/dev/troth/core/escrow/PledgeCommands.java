@@ -206,6 +206,14 @@ final class PledgeCommands {
                         block);
     }
 
+    /** Returns null if the pledge does not exist, or is hidden from {@code caller}. */
+    @Nullable
+    OwnPledge findVisiblePledge(
+            Caller caller, String pledgeId, Map<String, PledgeNameRow> storedNames, BlockContext block) {
+        String name = Identifiers.getName(pledgeId);
+        return isHiddenFrom(caller, name, storedNames, block) ? null : findPledge(name, storedNames);
+    }
+
     CommandDecision decideDelivery(
             Caller caller,
             ReportDeliveryRequest request,

@@ -19,13 +19,16 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
 import static dev.troth.proto.Role.ROLE_OPERATOR;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_STAND_DOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Round;
 import dev.troth.proto.Window;
 import java.util.List;
@@ -126,6 +129,73 @@ class StandDownTest extends ContingencyScenario {
                 .isEqualTo(ERROR_CODE_INVALID_STATE);
         assertThat(listNotices()).extracting(EffectNotice::getCause).containsExactly(DECLINE_CAUSE_UNACKNOWLEDGED);
         assertThat(listEffects("north")).hasSize(1);
+    }
+
+    @Test
+    void refusesALateAcknowledgementInTheFirstBlockAfterAPause() {
+        decideRound(createCappedTerms().setAcknowledgeWithinMillis(3_000));
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:hydro");
+        federation.pause("east", DEADLINE + 13_000);
+        federation.runUntil(DEADLINE + 12_000);
+
+        List<CommandResult> results = federation
+                .executeCommands(
+                        "east",
+                        AGENT,
+                        List.of(
+                                createResponse("east:hydro", EFFECT_RESPONSE_ACKNOWLEDGED),
+                                createResponse("east:smelter", EFFECT_RESPONSE_ACKNOWLEDGED)))
+                .results()
+                .getFirst();
+
+        assertThat(results.getFirst()).isInstanceOf(CommandResult.OfPledge.class);
+        assertThat(getRefusal(results.getLast()).getCode()).isEqualTo(ERROR_CODE_INVALID_STATE);
+        assertThat(getPledge("east:smelter").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+    }
+
+    @Test
+    void refusesAnAcknowledgementInTheFirstBlockAfterAStandDown() {
+        decideRound(createCappedTerms());
+        endRound(DEADLINE + 5_000);
+        federation.pause("west", DEADLINE + 13_000);
+        federation.runUntil(DEADLINE + 12_000);
+
+        CommandResult result =
+                federation.execute("west", AGENT, createResponse("west:battery", EFFECT_RESPONSE_ACKNOWLEDGED));
+
+        assertThat(getRefusal(result).getCode()).isEqualTo(ERROR_CODE_INVALID_STATE);
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_STAND_DOWN);
+    }
+
+    @Test
+    void appliesAStandDownAfterAPauseThatOutlastsTheWindow() {
+        decideRound(createCappedTerms());
+        acknowledgeCommitted();
+        endRound(WINDOW_START + 60_000);
+        federation.runUntil(WINDOW_START);
+
+        federation.pause("west", WINDOW_START + 2 * HOUR);
+        federation.runUntil(WINDOW_START + 2 * HOUR + 5_000);
+
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_STAND_DOWN);
+        assertThat(getRound(ROUND).getAssuredKw()).isZero();
+    }
+
+    @Test
+    void keepsAWarningWhileTheNoticeWaitsForTheProbeOfACall() {
+        decideRound(createCappedTerms().setStandbyKw(100).setMaxKw(900), createFirm("north:peaker", 300));
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:hydro", "west:battery");
+        federation.runUntil(DEADLINE + 20_000);
+        federation.pause("north", DEADLINE + 30_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runFor(5_000);
+
+        assertThat(getPledge("east:hydro").getConditionLost()).isTrue();
+        assertThat(federation.getOrganization("east").warnings)
+                .filteredOn(warning -> warning.getEffectId().equals("east:hydro"))
+                .extracting(EffectWarning::getReason)
+                .containsExactly(WARNING_REASON_CONDITION_AT_RISK);
     }
 
     @Test
