@@ -55,6 +55,10 @@ public final class RoundText {
         if (round.getSearchLimited()) {
             line.append("; the search ended at its step limit, so a better selection may exist");
         }
+        if (round.getOmittedOrganizationsCount() > 0) {
+            line.append("; not in the audience, because not known to have rules version 4: "
+                    + String.join(", ", round.getOmittedOrganizationsList()));
+        }
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
         }

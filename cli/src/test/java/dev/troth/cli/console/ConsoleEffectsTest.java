@@ -184,7 +184,7 @@ class ConsoleEffectsTest extends ConsoleScenario {
 
         browser.waitForText(
                 "main",
-                "Not acknowledged by org-02. The target is at risk.",
+                "Not acknowledged or not reachable: org-02. The target is at risk.",
                 "Assured 0 MW",
                 "Committed 65 MW No loss reported");
         browser.setFragment("#/decided");
@@ -198,7 +198,7 @@ class ConsoleEffectsTest extends ConsoleScenario {
         browser.waitForNoText("[data-key='org-01:boiler']", "at risk", "CLEARED");
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#assured", "Assured 65 MW");
-        browser.waitForNoText("main", "Not acknowledged by");
+        browser.waitForNoText("main", "Not acknowledged or not reachable:");
     }
 
     @Test

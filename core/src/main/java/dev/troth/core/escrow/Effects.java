@@ -33,11 +33,14 @@ final class Effects {
     private boolean hasHomeNotice;
     /** The kW that still hold after the changes so far, whatever the home derives from them. */
     private long minRemainingKw;
+    /** The total that the current message reports, which a call can put below {@link #remainingKw}. */
+    private long reportedKw;
 
     /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
     Effects(Participation round, long remainingKw) {
         this.round = round;
         this.remainingKw = remainingKw;
+        reportedKw = remainingKw;
         minRemainingKw = Math.max(0, remainingKw - round.getUncertainKw());
     }
 
@@ -84,6 +87,7 @@ final class Effects {
 
     /** Bases the lower bound of the notices on {@code reportedKw}. Call it before any change is added. */
     void limitRemainingKw(long reportedKw) {
+        this.reportedKw = reportedKw;
         minRemainingKw = Math.max(0, reportedKw - round.getUncertainKw());
     }
 
@@ -193,7 +197,10 @@ final class Effects {
         }
         addEvent(pledge, new PledgeEvent.Issued(kw, /* late= */ block.timeMillis() > window.getStartMillis()));
         if (round.hasNotice() && missesTarget(remainingKw)) {
-            addNotice(pledge, NOTICE_REASON_TARGET_LOST);
+            addNotice(
+                    pledge,
+                    NOTICE_REASON_TARGET_LOST,
+                    block.rules().has(Feature.CALL_REMAINING_KW) ? reportedKw : remainingKw);
         }
     }
 

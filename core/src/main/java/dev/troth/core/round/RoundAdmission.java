@@ -22,6 +22,7 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -94,6 +95,20 @@ public final class RoundAdmission {
                     newerField + " needs rules version 4 in the whole audience; upgrade or leave out "
                             + ViewText.truncate(String.join(", ", olderIds)));
         }
+        long earliestStartMillis = terms.getDeadlineMillis()
+                + terms.getAcknowledgeWithinMillis()
+                + Limits.DELIVERY_MARGIN_MILLIS
+                + Limits.STAND_DOWN_LEAD_MILLIS;
+        if (log.getRules().has(Feature.CHECKED_ACKNOWLEDGEMENT_LEAD)
+                && terms.getRequiredKw() != 0
+                && terms.getAcknowledgeWithinMillis() != 0
+                && terms.getWindow().getStartMillis() <= earliestStartMillis) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "acknowledge_within=" + Duration.ofMillis(terms.getAcknowledgeWithinMillis())
+                            + " ends too late for required_kw to stand the round down; shorten it, or set window.start after "
+                            + Instant.ofEpochMilli(earliestStartMillis));
+        }
         long minSpanMillis = Limits.MIN_CLOSING_MILLIS + Limits.DELIVERY_MARGIN_MILLIS;
         long earliestEndMillis = terms.getDeadlineMillis() + minSpanMillis;
         if (rules.has(Feature.GRANT_CLOSING)
@@ -129,6 +144,17 @@ public final class RoundAdmission {
                             + " now; retry after rounds have closed, or leave it out of the audience");
         }
         return null;
+    }
+
+    /** Returns those of {@code memberIds} that would take a new round to rules without warnings. */
+    List<String> listOutdatedMembers(List<String> memberIds) {
+        return !log.getRules().has(Feature.MINIMUM_ROUND_VERSION)
+                        || streams.selectCommonRules(log.getRules(), memberIds).has(Feature.WARNINGS)
+                ? List.of()
+                : memberIds.stream()
+                        .filter(id -> !streams.selectCommonRules(log.getRules(), List.of(id))
+                                .has(Feature.WARNINGS))
+                        .toList();
     }
 
     /** Returns whether the home has memory for {@code offer}, and charges it if so. */

@@ -20,6 +20,7 @@ public final class RoundViews {
     public static void describeRound(RoundActor round, Round.Builder view) {
         view.setPledgedKw(round.getPledgedKw())
                 .setPledgeCount(round.getPledges().size())
+                .addAllOmittedOrganizations(round.getOmittedIds())
                 .setOpenedBy(round.getOpenerSubject())
                 .setCancelledBy(round.getCancelledBy())
                 .setSmallestSelectionKw(round.getSmallestSelectionKw())

@@ -161,6 +161,12 @@ public enum Feature {
     NOTICE_BEFORE_WARNING(5),
     /** A response follows its effect's due timers, and an outage until the window's end skips no stand-down. */
     CHECKED_DEADLINES(5),
+    /** A default audience omits the members that are not known to have warnings. */
+    MINIMUM_ROUND_VERSION(5),
+    /** A home refuses an {@code acknowledge_within} that would end too late for the stand-down of {@code required_kw}. */
+    CHECKED_ACKNOWLEDGEMENT_LEAD(5),
+    /** The TARGET_LOST notice of a called pledge has the call's {@code remaining_kw}, not the round's earlier one. */
+    CALL_REMAINING_KW(5),
     /** A notice that precedes the home's answer has a lower bound as its {@code remaining_kw}. */
     NOTICE_LOWER_BOUND(4),
     /** Applied and Activated list the effects that were not issued, so a bundle shows the state of each. */

@@ -231,7 +231,7 @@ class ConcurrentDeclineTest extends Scenario {
         putResources(40, "home:plant", "east:plant", "west:plant", "west:battery", "north:plant");
         List.of("east:plant", "west:plant")
                 .forEach(id -> putResource(id, createResourceTerms(40).setZone("coast")));
-        openRound("home:earlier", createRoundTerms(3).setDeadlineMillis(START + 1_000));
+        openRoundWithAllMembers("home:earlier", createRoundTerms(3).setDeadlineMillis(START + 1_000));
         List.of("east:plant", "west:battery", "north:plant")
                 .forEach(id -> submitAccepted("home:earlier", "e", createFirm(id, 1)));
         // The longer round trip makes the answer to the next early request arrive before the deadline.

@@ -29,6 +29,7 @@ import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
@@ -94,19 +95,7 @@ class LargeRowTest extends Scenario {
     @Tag("known-issue")
     @Test
     void refusesFurtherLargeRowsUntilTheNextCheckpointButNoDeclineAndNoOtherToken() {
-        putResources(10_000, PLANT);
-        for (int round = 0; round < 10; round++) {
-            String roundId = "home:r" + round;
-            openRound(roundId, createRoundTerms(1).addAudience("home"));
-            federation.executeCommands(
-                    "home",
-                    AGENT,
-                    IntStream.range(64 * round, 64 * round + 64)
-                            .mapToObj(index -> createSubmit(roundId, "p" + index, createTerms(1_024)))
-                            .toList());
-        }
-        federation.runUntil(DEADLINE);
-        federation.storeCheckpoints();
+        decideLargeRounds(/* acknowledgeWithinMillis= */ 0);
         // A page has 4.7 MB, so the eighth takes a token above half of the budget.
         List<Command> commands = new ArrayList<>(createAcknowledgements(0, 64, 128, 192, 256, 320, 384, 448, 512, 1));
         commands.add(createResponse("home:p513", EFFECT_RESPONSE_DECLINED));
@@ -122,6 +111,20 @@ class LargeRowTest extends Scenario {
                 .isEqualTo(expected);
         acknowledgeInCheckpoint(512);
         assertThat(getPledge("home:p512").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    @Tag("known-issue")
+    @Test
+    void declinesAnEffectAsUnacknowledgedAfterThrottlingItsAcknowledgement() {
+        decideLargeRounds(/* acknowledgeWithinMillis= */ 1_000);
+
+        BlockOutput output =
+                executeCheckpoint(createBatch(AGENT, createAcknowledgements(0, 64, 128, 192, 256, 320, 384, 448, 512)));
+        federation.runFor(1_100);
+
+        assertThat(getRefusal(output.results().getFirst().getLast()).getCode())
+                .isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+        assertThat(getPledge("home:p512").getDeclineCause()).isEqualTo(DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED);
     }
 
     @Test
@@ -212,6 +215,24 @@ class LargeRowTest extends Scenario {
     private void storeRefusedPledge() {
         settleRound(1, NODE_COUNT);
         submitPledge(ROUND, "late", createTerms(NODE_COUNT));
+        federation.storeCheckpoints();
+    }
+
+    private void decideLargeRounds(long acknowledgeWithinMillis) {
+        putResources(10_000, PLANT);
+        for (int round = 0; round < 10; round++) {
+            String roundId = "home:r" + round;
+            openRound(
+                    roundId,
+                    createRoundTerms(1).addAudience("home").setAcknowledgeWithinMillis(acknowledgeWithinMillis));
+            federation.executeCommands(
+                    "home",
+                    AGENT,
+                    IntStream.range(64 * round, 64 * round + 64)
+                            .mapToObj(index -> createSubmit(roundId, "p" + index, createTerms(1_024)))
+                            .toList());
+        }
+        federation.runUntil(DEADLINE);
         federation.storeCheckpoints();
     }
 

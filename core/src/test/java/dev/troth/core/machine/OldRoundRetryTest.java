@@ -51,7 +51,7 @@ class OldRoundRetryTest extends Scenario {
             federation.getOrganization(id).rules = Rules.NEWEST;
         }
         putResources(100, "east:plant");
-        openRound(ROUND, createRoundTerms(40));
+        openRoundWithAllMembers(ROUND, createRoundTerms(40));
         submitAccepted(
                 ROUND,
                 "conditional",

@@ -153,7 +153,7 @@ class OldRoundTest extends Scenario {
     private void openRoundWithPledges(long targetKw) {
         List.of("home", "east", "west").forEach(id -> federation.getOrganization(id).rules = Rules.NEWEST);
         putResources(80, "home:plant", "east:plant", "west:plant", "north:plant");
-        openRound(
+        openRoundWithAllMembers(
                 ROUND,
                 createRoundTerms(targetKw)
                         .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));

@@ -76,6 +76,12 @@ abstract class Scenario {
         federation.runFor(REPLY_MILLIS);
     }
 
+    /** Names every member, because from rules version 5 the default audience omits those that lack version 4. */
+    void openRoundWithAllMembers(String roundId, RoundTerms.Builder terms) {
+        federation.getOrganizations().forEach(member -> terms.addAudience(member.id));
+        openRound(roundId, terms.addAudience(TestFederation.SCRIPTED));
+    }
+
     CommandResult submitPledge(String roundId, String name, PledgeTerms.Builder terms) {
         return federation.execute(
                 Identifiers.getOrganizationId(terms.getResource()), AGENT, createSubmit(roundId, name, terms));

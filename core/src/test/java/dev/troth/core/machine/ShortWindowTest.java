@@ -88,7 +88,7 @@ class ShortWindowTest extends Scenario {
         federation.getOrganization("east").clockOffsetMillis = 1_500;
         federation.storeCheckpoints();
         putResources(40, "home:plant", "east:plant");
-        openRound(
+        openRoundWithAllMembers(
                 ROUND,
                 createRoundTerms(targetKw)
                         .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(DEADLINE + spanMillis)));

@@ -8,6 +8,7 @@ import static dev.troth.core.machine.Requests.createCaller;
 import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createEnd;
 import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.getRefusal;
@@ -30,6 +31,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -196,6 +198,41 @@ class StandDownTest extends ContingencyScenario {
                 .filteredOn(warning -> warning.getEffectId().equals("east:hydro"))
                 .extracting(EffectWarning::getReason)
                 .containsExactly(WARNING_REASON_CONDITION_AT_RISK);
+    }
+
+    @Test
+    void refusesAnAcknowledgementDeadlineThatEndsTooLateForAStandDown() {
+        RoundTerms.Builder terms = createRoundTerms(800)
+                .setRequiredKw(800)
+                .setWindow(Window.newBuilder().setStartMillis(DEADLINE + 45_000).setEndMillis(DEADLINE + 200_000));
+
+        ApiError refusal = getRefusal(
+                federation.execute("home", OPERATOR, createOpen(ROUND, terms.setAcknowledgeWithinMillis(10_000))));
+
+        assertThat(refusal.getMessage()).startsWith("acknowledge_within=PT10S ends too late for required_kw");
+        openRound(ROUND, terms.setAcknowledgeWithinMillis(9_000));
+    }
+
+    @Test
+    void statesWhatRemainsAfterTheCallInTheNoticeOfACalledPledge() {
+        putResources(700, "east:small", "east:large", "east:healthy", "north:peaker");
+        openRound(ROUND, createCappedTerms().setMaxKw(800).setStandbyKw(200));
+        submitAccepted(ROUND, "small", createFirm("east:small", 50));
+        submitAccepted(ROUND, "large", createFirm("east:large", 700));
+        submitAccepted(ROUND, "healthy", createFirm("east:healthy", 50));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("north:peaker", 200).setPricePerMwh(90).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:small");
+        respond(EFFECT_RESPONSE_DECLINED, "east:large");
+        federation.runFor(1_000);
+
+        assertThat(federation.getOrganization("north").notices)
+                .extracting(EffectNotice::getRemainingKw)
+                .containsExactly(250L);
     }
 
     @Test

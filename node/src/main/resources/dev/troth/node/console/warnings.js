@@ -67,7 +67,7 @@ export function renderWarningNotice(session, round) {
     unconfirmed &&
     renderNotice(
       'warning',
-      `Not acknowledged by ${formatIds(unconfirmed, 10)}.`,
+      `Not acknowledged or not reachable: ${formatIds(unconfirmed, 10)}.`,
       round.assured_kw < round.target_kw && 'The target is at risk. ',
       'This warning cancels nothing.',
     )

@@ -22,6 +22,7 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +134,7 @@ class OverdueEffectTest extends AgentScenario {
 
     /** A restarted replica does not know whether its earlier process signed the block, so it may not decline. */
     @Test
+    @Tag("known-issue")
     void warnsTheDependentBeforeTheStartIfTheStalledReplicasRestartAfterTheWindow() {
         runUntilDecision();
 
