@@ -14,6 +14,6 @@ assuming the newest version would send a newcomer messages that it rejects.
 **Still open.** An `audience` that names such a member gets its older rules, and the reply shows that `rules_version`. I built a retryable refusal for a named member that has never sent a message.
 It also refused the rounds with which the random tests cover old rounds in new blocks (33 of 400 seeds of `RandomClosingTest`), and I had no time to rework those without losing that coverage.
 
-**Tests.** `MinimumRoundVersionTest`, which also has the known issue. `OldRoundTest`, `OldRoundRetryTest`, `ConcurrentDeclineTest` and `ShortWindowTest` now name the audience that they used to get by default.
+**Tests.** `MinimumRoundVersionTest`, which also has the known issue. `OldRoundTest`, `OldRoundRetryTest`, `ConcurrentDeclineTest`, `ShortWindowTest` and the simulation's liveness probe now name the audience that they used to get by default.
 
 **Cost.** A member that still has version 3 takes no part in a default round of a home with version 5. So every organization should have version 4 before any activates version 5.

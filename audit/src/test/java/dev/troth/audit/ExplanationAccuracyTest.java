@@ -126,7 +126,8 @@ class ExplanationAccuracyTest {
     void namesTheLostActivationOfAVersion1Round() throws Exception {
         ScriptedHistory history = DeliveryHistory.run(Rules.VERSION_1, organization -> {
             if (!organization.getId().equals("b")) {
-                organization.rules = Rules.NEWEST;
+                // From version 5, the default audience would omit b.
+                organization.rules = Rules.VERSION_4;
             }
         });
 

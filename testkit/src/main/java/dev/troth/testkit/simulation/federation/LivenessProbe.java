@@ -54,6 +54,10 @@ final class LivenessProbe {
                 .setTargetKw(clients.size())
                 .setDeadlineMillis(context.getSimulation().getWallMillis() + OPEN_DURATION.toMillis())
                 .setWindow(TermsGenerator.createWindow(0, 1))
+                // A default audience would omit an organization that has not upgraded to rules version 4.
+                .addAllAudience(clients.stream()
+                        .map(OrganizationClient::getOrganizationId)
+                        .toList())
                 .build();
         home.openRound(name, terms, _ -> {});
         context.schedule(ANNOUNCEMENT_DELAY, () -> clients.forEach(client -> submitPledge(client, roundId)));
