@@ -68,6 +68,12 @@ class FederationMembershipTest {
                     troth audit verify lost.bundle --federation $TROTH_DIR/federation.json --allow-unsettled
                     troth organization leave org-01 --reason "end of the contract" --wait 2m
                     """)).contains("which ABANDONED it", "org-01 has left, and every peer has retired it");
+            // Like org-02 in the manual, org-03 is not the default organization.
+            assertThat(runScript("troth organization retire org-02 --organization org-03 --reason lost --force\n"
+                            + ManualRunner.readBlocks(PAGE, "departure")
+                                    .getFirst()
+                                    .replace("org-02", "org-03")))
+                    .contains("org-03 has left");
         }
     }
 

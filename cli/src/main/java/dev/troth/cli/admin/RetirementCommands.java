@@ -4,6 +4,7 @@ import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Reference;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.RetireOrganizationRequest;
@@ -40,10 +41,15 @@ final class RetirementCommands {
         Duration wait = Duration.ZERO;
 
         @Override
+        protected Reference getSubject() {
+            return new Reference(ownId, ownId);
+        }
+
+        @Override
         protected int execute(TrothClient client) throws InterruptedException {
             if (!ownId.equals(getOrganizationId())) {
-                throw InputErrors.create(
-                        "this command asks " + getOrganizationId() + ", and " + ownId + " can only leave by itself");
+                throw InputErrors.create("this command asks " + getOrganizationId() + ", and " + ownId
+                        + " can only leave by itself; give --organization " + ownId + ", with an admin token of it");
             }
             var request = RetireOrganizationRequest.newBuilder()
                     .setId(ownId)
