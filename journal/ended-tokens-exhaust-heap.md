@@ -29,4 +29,7 @@ My first version asked the leader about every secret that was not in memory, so 
 
 **Tests.** `TokenRowsTest`, `TokenTableTest`, and `TokenRotationTest.endedTokenKeepsItsNameSecretAndListingAfterItHasLeftMemory`.
 
+With real processes at 160 MB, 260,000 tokens of 15 s were all accepted, and the group served before and after a restart (one run). With tokens of 60 s, the limit refused some after 24,000.
+Charging the admin's one token made `SmallHeapTest` refuse its first round, so the first MiB counts as part of an idle replica's heap.
+
 **Cost** (argued). One more row for each token. A few reads of the store for each registration, and one for a caller that is not cached.

@@ -58,7 +58,8 @@ final class Administration {
             TokenTable tokens,
             AccessControl access,
             CommandRunner commands) {
-        maxLiveTokenCount = environment.getMaxHeapBytes() / TOKEN_HEAP_DIVISOR / TokenTable.TOKEN_BYTES;
+        maxLiveTokenCount = Math.max(TokenTable.BASE_BYTES, environment.getMaxHeapBytes() / TOKEN_HEAP_DIVISOR)
+                / TokenTable.TOKEN_BYTES;
         this.environment = environment;
         this.replica = replica;
         this.signingKeys = signingKeys;

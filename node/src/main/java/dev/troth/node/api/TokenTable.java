@@ -41,6 +41,9 @@ final class TokenTable implements Projection {
     /** An upper bound for a resident token with the longest name and subject. */
     static final long TOKEN_BYTES = 768;
 
+    /** The heap of an idle replica, which {@code HeapBudget} sets aside, includes this much for tokens. */
+    static final long BASE_BYTES = 1 << 20;
+
     /** What the state machine's two stages keep of a token that has no {@link TokenSecretRow}. */
     private static final long UNINDEXED_TOKEN_BYTES = 48;
 

@@ -556,7 +556,9 @@ public final class TrothService {
     }
 
     private void onCertified(CertifiedBlock block) {
-        heap.setChargedBytes(block.output().chargedBytes() + tokens.getChargedBytes() + formerAgents.getChargedBytes());
+        heap.setChargedBytes(block.output().chargedBytes()
+                + Math.max(0, tokens.getChargedBytes() - TokenTable.BASE_BYTES)
+                + formerAgents.getChargedBytes());
         memory.setMaxTotalBytes(heap.getApiBytes());
         pledges.onCertified(block);
         effectReads.onCertified(block);
