@@ -1,5 +1,6 @@
 package dev.troth.audit;
 
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -46,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -166,6 +168,37 @@ class ParticipantBundleTest {
                     .as("without batch %d", index)
                     .isFalse();
         }
+    }
+
+    /** Expected failure: nothing covers the messages that follow the settlement, so their omission is not detected. */
+    @Test
+    @Tag("known-issue")
+    void verifiesABundleWithoutItsDeclineAndNotice() throws Exception {
+        DeliveryHistory history = DeliveryHistory.run(Rules.NEWEST, _ -> {});
+        ParticipantBundle complete = decodeBundle(history.b, DeliveryHistory.DECLINED_ROUND);
+        ParticipantBundle.Builder bundle = complete.toBuilder().clearBatches();
+        for (BundleBatch batch : complete.getBatchesList()) {
+            BundleBatch.Builder kept = batch.toBuilder().clearMessages();
+            for (MessageProof proof : batch.getMessagesList()) {
+                StreamMessage message = StreamMessage.parseFrom(proof.getMessage());
+                if (!message.hasEffectReport() && !message.hasNotice()) {
+                    kept.addMessages(proof);
+                }
+            }
+            if (kept.getMessagesCount() > 0) {
+                bundle.addBatches(kept);
+            }
+        }
+
+        VerifiedParticipation verified = verifyBundle(history, bundle);
+
+        assertThat(ParticipationExplainer.explain(verifyBundle(history, complete.toBuilder()))
+                        .getPledgesList())
+                .anyMatch(pledge -> pledge.getEffectResponse() == EFFECT_RESPONSE_DECLINED);
+        assertThat(verified.isSettled()).isTrue();
+        assertThat(verified.disagreements()).isEmpty();
+        assertThat(ParticipationExplainer.explain(verified).getPledgesList())
+                .noneMatch(pledge -> pledge.getEffectResponse() == EFFECT_RESPONSE_DECLINED);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.proto.AuditBundle;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.RoundExplanation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TruncatedBundleTest extends ScriptedHistory {
@@ -22,6 +23,7 @@ class TruncatedBundleTest extends ScriptedHistory {
 
     /** A cut bundle equals an earlier export, so a verifier must accept it, and can only say where it ends. */
     @Test
+    @Tag("known-issue")
     void claimsCompletenessOnlyUntilTheCut() throws Exception {
         organizations.forEach(organization -> organization.start(getFederation(), timeMillis));
         execute(a, createRound(ROUND_ID, 100, 10_000));

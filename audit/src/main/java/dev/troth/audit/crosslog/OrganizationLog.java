@@ -242,8 +242,7 @@ public final class OrganizationLog {
                         resourceId,
                         event.getGrantRequested().getConsumedKw());
             case GRANT_ENDED ->
-                consumeDeclined(
-                        event.getRoundId(), resourceId, event.getGrantEnded().getConsumedKw());
+                endGrant(event.getRoundId(), resourceId, event.getGrantEnded().getConsumedKw());
             case RESOLVED -> resolvePledge(pledgeId, event.getResolved(), resourceId);
             case EFFECT_ISSUED -> issueEffect(pledgeId, event.getEffectIssued().getKw(), logged.getTimeMillis());
             case EFFECT_RESPONDED -> {
@@ -274,6 +273,15 @@ public final class OrganizationLog {
             consumeCapacity(pledgeId, resourceId);
         } else if (usesGrant(pledge) && !wasStandby) {
             consumeDeclined(pledge.roundId, resourceId, isStandby(pledge) ? pledge.kw : resolution.getCommittedKw());
+        }
+    }
+
+    /** The home of an abandoned round may have committed its whole grant. */
+    private void endGrant(String roundId, String resourceId, long consumedKw) {
+        consumeDeclined(roundId, resourceId, consumedKw);
+        if (abandonedRoundIds.contains(roundId)) {
+            getResource(resourceId)
+                    .consumeUndeclinedGrant(roundId, Objects.requireNonNull(windowsByRound.get(roundId)), consumedKw);
         }
     }
 

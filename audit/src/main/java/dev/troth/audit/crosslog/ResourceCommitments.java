@@ -39,6 +39,9 @@ final class ResourceCommitments {
     /** By round id: the kW that were declined since the terms last changed, and that a grant may still hold. */
     private final Map<String, Long> declinedGrantsKw = new HashMap<>();
 
+    /** By round id: the kW of shared pledges that were declined under any terms. */
+    private final Map<String, Long> totalDeclinedGrantsKw = new HashMap<>();
+
     /** The terms that an admin has set. Its energy budgets stay in force beside an agent's. */
     private ResourceTerms ceiling = ResourceTerms.getDefaultInstance();
 
@@ -55,6 +58,16 @@ final class ResourceCommitments {
 
     void declineGrant(String roundId, long kw) {
         declinedGrantsKw.merge(roundId, kw, Long::sum);
+        totalDeclinedGrantsKw.merge(roundId, kw, Long::sum);
+    }
+
+    /** Counts the part of an abandoned grant of {@code kw} that no decline can account for. */
+    void consumeUndeclinedGrant(String roundId, Window window, long kw) {
+        long countedKw = kw - totalDeclinedGrantsKw.getOrDefault(roundId, 0L);
+        if (countedKw > 0) {
+            add(window, countedKw);
+            markDeclined(window, countedKw);
+        }
     }
 
     /** Counts the part of {@code kw} that was declined under the current terms. */

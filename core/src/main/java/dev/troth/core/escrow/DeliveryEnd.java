@@ -3,10 +3,11 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.proto.MachineRow;
+import dev.troth.proto.Window;
 import java.time.Instant;
 import java.util.Objects;
 
-/** The last window end of the finalized rounds that this organization opened or pledged to. It cannot leave before then. */
+/** The last window end of the finalized rounds that this organization opened or is committed to. It cannot leave before then. */
 public final class DeliveryEnd {
     private static final int ROUNDS_PER_COMMAND = 2_000;
 
@@ -34,7 +35,7 @@ public final class DeliveryEnd {
     /** Returns an empty string if every window has ended. Each call examines some of the rounds of earlier rules. */
     public String describeWait(ParticipationHost participations, long nowMillis) {
         for (int count = 0; count < ROUNDS_PER_COMMAND && unexaminedCount > 0; count++) {
-            addRound(participations.peekDecided(unexaminedCount--));
+            addRound(participations.peekDecided(unexaminedCount--), /* countsAnyPledge= */ true);
         }
         if (nowMillis < endMillis) {
             return "the end of the last delivery window, at " + Instant.ofEpochMilli(endMillis);
@@ -42,11 +43,16 @@ public final class DeliveryEnd {
         return unexaminedCount == 0 ? "" : "a check of the windows of " + unexaminedCount + " earlier rounds";
     }
 
-    void addRound(Participation round) {
+    /** With {@code countsAnyPledge=false}, a participant's window counts only through {@link #addWindow}. */
+    void addRound(Participation round, boolean countsAnyPledge) {
         if (Objects.requireNonNull(round.getOutcome()).getStatus() == ROUND_STATUS_FINALIZED
-                && (round.getPledges().getAcceptedCount() > 0
+                && ((countsAnyPledge && round.getPledges().getAcceptedCount() > 0)
                         || round.getHomeId().equals(organizationId))) {
-            endMillis = Math.max(endMillis, round.getWindow().getEndMillis());
+            addWindow(round.getWindow());
         }
+    }
+
+    void addWindow(Window window) {
+        endMillis = Math.max(endMillis, window.getEndMillis());
     }
 }

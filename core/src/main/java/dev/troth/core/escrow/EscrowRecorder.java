@@ -305,6 +305,11 @@ final class EscrowRecorder {
         locks.requestPass(resource, round.getWindow(), log.getTimeMillis());
         rounds.markChanged(round);
         messages.sendMessages(round, pledge, event, previousState, log.getRules());
+        if (event instanceof PledgeEvent.Resolved resolution
+                && resolution.committedKw() > 0
+                && log.getRules().has(Feature.COMMITTED_DELIVERY_END)) {
+            participations.getDeliveryEnd().addWindow(round.getWindow());
+        }
         switch (event) {
             case PledgeEvent.Answered _ -> {
                 indexes.applyAnswered(round, pledge);

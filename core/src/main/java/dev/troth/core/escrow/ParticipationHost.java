@@ -180,7 +180,7 @@ public final class ParticipationHost {
         } else if (event.hasOutcomeApplied()) {
             newlyDecided.add(round);
             if (log.getRules().has(Feature.RETIREMENT)) {
-                deliveryEnd.addRound(round);
+                deliveryEnd.addRound(round, !log.getRules().has(Feature.COMMITTED_DELIVERY_END));
             }
             getBudget(round.getHomeId()).removeRound(round.getTerms());
             decided.put(Long.toString(++decidedCount), round.getId());

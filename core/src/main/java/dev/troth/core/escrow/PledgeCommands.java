@@ -110,7 +110,7 @@ final class PledgeCommands {
                             + MAX_PENDING_BYTES_PER_HOME + " bytes");
         }
         ApiError overload = block.rules().has(Feature.ESCROW_LIMITS) && !round.isClosed()
-                ? checkCost(caller, request, resource, round, work)
+                ? checkCost(caller, request, resource, round, work, block)
                 : null;
         if (overload == null && !round.isClosed()) {
             overload = checkHome.apply(round.getHomeId());
@@ -273,7 +273,12 @@ final class PledgeCommands {
     }
 
     private @Nullable ApiError checkCost(
-            Caller caller, SubmitPledgeRequest request, ResourceActor resource, Participation round, WorkBudget work) {
+            Caller caller,
+            SubmitPledgeRequest request,
+            ResourceActor resource,
+            Participation round,
+            WorkBudget work,
+            BlockContext block) {
         boolean isShared = request.getTerms().getEscrow() == Escrow.ESCROW_SHARED;
         ApiError refusal =
                 resources.getMemory().checkPledge(resource, caller.getSubject(), round.getWindow(), isShared);
@@ -288,7 +293,7 @@ final class PledgeCommands {
                 : work.chargeCommand(
                         resource,
                         limit -> Admission.estimatePledgeWork(
-                                resource.getHoldings(), round.getPledges(), isShared, limit));
+                                resource.getHoldings(), round.getPledges(), isShared, limit, block.rules()));
     }
 
     private static @Nullable ApiError checkNewPledge(
@@ -307,7 +312,9 @@ final class PledgeCommands {
         if (refusal == null && !terms.getReplaces().isEmpty()) {
             refusal = checkReplacement(round, terms, replaced);
         }
-        return refusal != null ? refusal : Admission.checkPledge(resource, round.getPledges(), terms, replaced);
+        return refusal != null
+                ? refusal
+                : Admission.checkPledge(resource, round.getPledges(), terms, replaced, block.rules());
     }
 
     /** The escrow class cannot change: a pending firm hold could make the shared original TAKEN before it is refused. */

@@ -109,7 +109,7 @@ final class ResourceCommands {
                 : logDecision(
                         ResourcePut.newBuilder().setCaller(caller).setCeilingBaseVersion(expectedVersion),
                         ResourceTerms.getDefaultInstance(),
-                        Admission.checkDeletion(resource, block.timeMillis()));
+                        Admission.checkDeletion(resource, block));
     }
 
     CheckResourceResponse estimatePut(Caller caller, String resourceId, ResourceTerms terms, Rules rules) {

@@ -60,7 +60,9 @@ final class ResourceSnapshot implements ResourceView {
     private final List<Claimed> claims;
     private final Map<Window, Long> grantedKwByWindow = new TreeMap<>(Windows.BY_END);
     private final List<EscrowHolder> holders;
-    private final long nowMillis;
+    private final Rules rules;
+    private final long prunedUntilMillis;
+    private final long blockMillis;
     private final int entryCount;
     private final long lastEventHeight;
 
@@ -85,7 +87,9 @@ final class ResourceSnapshot implements ResourceView {
                 + holdings.getSharedPledgeCount()
                 + limits.countEntries();
         holders = listHolders(holdings, nowMillis);
-        this.nowMillis = nowMillis;
+        blockMillis = nowMillis;
+        this.rules = rules;
+        prunedUntilMillis = holdings.getPruning().getPrunedUntilMillis();
         lastEventHeight = resource.getLastHeight();
     }
 
@@ -101,6 +105,9 @@ final class ResourceSnapshot implements ResourceView {
 
     @Override
     public long computeFreeKw(Window window) {
+        if (window.getStartMillis() < prunedUntilMillis) {
+            return 0;
+        }
         Capacity capacity = createCapacity();
         return describeInterval(capacity, listFittingClaims(capacity), window, Amounts.ZERO)
                 .getFreeKw();
@@ -115,17 +122,22 @@ final class ResourceSnapshot implements ResourceView {
     }
 
     @Override
-    public Resource toProto() {
+    public Resource toProto(long clockMillis) {
+        long nowMillis = Math.max(blockMillis, clockMillis);
         Capacity capacity = createCapacity();
         return summary.toBuilder()
-                .addAllEscrow(listIntervals(capacity))
-                .addAllHolders(markExcess(capacity))
+                .addAllEscrow(listIntervals(capacity, nowMillis))
+                .addAllHolders(holders.stream()
+                        .filter(holder ->
+                                !holder.getCommitted() || holder.getWindow().getEndMillis() > nowMillis)
+                        .map(holder -> markExcess(holder, capacity))
+                        .toList())
                 .addAllEnergyBalances(capacity.listEnergyBalances(nowMillis))
                 .build();
     }
 
     /** Returns consecutive intervals, from the first to the last step or holding, without the time that has passed. */
-    private List<EscrowInterval> listIntervals(Capacity capacity) {
+    private List<EscrowInterval> listIntervals(Capacity capacity, long nowMillis) {
         int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
         NavigableMap<Long, Amounts> increments = collectIncrements();
         List<Fitting> fittingClaims = listFittingClaims(capacity);
@@ -138,7 +150,7 @@ final class ResourceSnapshot implements ResourceView {
                 break;
             }
             if (endMillis > nowMillis) {
-                Window window = Windows.create(Math.max(step.getKey(), nowMillis), endMillis);
+                Window window = Windows.create(Math.max(step.getKey(), blockMillis), endMillis);
                 intervals.add(describeInterval(capacity, fittingClaims, window, amounts));
             }
         }
@@ -173,12 +185,12 @@ final class ResourceSnapshot implements ResourceView {
         return claims.stream().map(claimed -> findFitting(capacity, claimed)).toList();
     }
 
-    private static Fitting findFitting(Capacity capacity, Claimed claimed) {
+    private Fitting findFitting(Capacity capacity, Claimed claimed) {
         long unreservedKw = capacity.getUnreservedKw(claimed.window);
         return new Fitting(
                 claimed.window,
                 claimed.heldKwByClaim.stream()
-                        .mapToLong(heldKw -> SharedClaim.sumFittingKw(heldKw, unreservedKw))
+                        .mapToLong(heldKw -> ProtectedClaims.computeKw(heldKw, unreservedKw, rules))
                         .max()
                         .orElse(0));
     }
@@ -288,26 +300,13 @@ final class ResourceSnapshot implements ResourceView {
                 .build();
     }
 
-    /** The shared pledges of one round add up: first the locked ones, then the others in order. */
-    private List<EscrowHolder> markExcess(Capacity capacity) {
-        Map<String, Long> claimedKwByRound = new TreeMap<>();
-        holders.stream()
-                .filter(EscrowHolder::getLocked)
-                .forEach(holder -> claimedKwByRound.merge(holder.getRoundId(), holder.getKw(), Long::sum));
-        List<EscrowHolder> marked = new ArrayList<>(holders);
-        for (int index = 0; index < marked.size(); index++) {
-            EscrowHolder holder = marked.get(index);
-            if (holder.getEscrow() == Escrow.ESCROW_SHARED && !holder.getLocked()) {
-                long claimedKw = claimedKwByRound.getOrDefault(holder.getRoundId(), 0L) + holder.getKw();
-                if (claimedKw <= capacity.getUnreservedKw(holder.getWindow())) {
-                    claimedKwByRound.put(holder.getRoundId(), claimedKw);
-                } else {
-                    marked.set(
-                            index, holder.toBuilder().setExceedsCapacity(true).build());
-                }
-            }
-        }
-        return marked;
+    /** Each shared pledge is tested alone, because the home may select it in place of its siblings. */
+    private static EscrowHolder markExcess(EscrowHolder holder, Capacity capacity) {
+        return holder.getEscrow() == Escrow.ESCROW_SHARED
+                        && !holder.getLocked()
+                        && holder.getKw() > capacity.getUnreservedKw(holder.getWindow())
+                ? holder.toBuilder().setExceedsCapacity(true).build()
+                : holder;
     }
 
     /** Returns one holder per named round, and one without a round id for all the others. */

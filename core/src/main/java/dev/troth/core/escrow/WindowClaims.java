@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,27 +93,27 @@ final class WindowClaims extends WindowMap.Node<WindowClaims> {
         return sorted.firstKey().sharedKw();
     }
 
-    /** Returns the largest {@link SharedClaim#getFittingKw}. */
-    long getLargestFittingKw(long unreservedKw) {
+    /** Returns the largest {@link ProtectedClaims#computeKw}. */
+    long getLargestFittingKw(long unreservedKw, Rules rules) {
         sort();
         Rank firstFitting = new Rank(unreservedKw, Integer.MIN_VALUE, "");
         Rank largestWhole = sorted.ceilingKey(firstFitting);
         long largestKw = largestWhole == null ? 0 : largestWhole.sharedKw();
         for (SharedClaim claim : listDivisibleAbove(unreservedKw)) {
-            largestKw = Math.max(largestKw, claim.getFittingKw(unreservedKw));
+            largestKw = Math.max(largestKw, ProtectedClaims.computeKw(claim.listHeldKw(), unreservedKw, rules));
         }
         return largestKw;
     }
 
     /** Returns the work of {@link #getLargestFittingKw}, or any amount above {@code limit}. */
-    long estimateFittingWork(long unreservedKw, long limit) {
+    long estimateFittingWork(long unreservedKw, long limit, Rules rules) {
         sort();
         long work = 0;
         for (SharedClaim claim : divisible.values()) {
             if (claim.sharedKw <= unreservedKw || work > limit) {
                 break;
             }
-            work += claim.estimateFittingWork();
+            work += claim.estimateFittingWork() + ProtectedClaims.estimateSearchWork(claim.pledgeCount, rules);
         }
         return work;
     }

@@ -59,13 +59,13 @@ final class Queries implements StateQueries {
     }
 
     @Override
-    public @Nullable ApiError checkPutResource(Caller caller, PutResourceRequest request) {
+    public @Nullable ApiError checkPutResource(Caller caller, PutResourceRequest request, long clockMillis) {
         Actors actors = machine.getActors();
         return actors.escrow.checkPutResource(
                 caller,
                 Identifiers.join(actors.organizationId, request.getName()),
                 request,
-                machine.getTimeMillis(),
+                Math.max(machine.getTimeMillis(), clockMillis),
                 machine.getRules());
     }
 

@@ -202,6 +202,12 @@ public enum Feature {
     SCARCE_ENERGY_CONFLICTS(3),
     /** A budget whose consumed energy version 1 may have discarded counts as overdrawn, for new locks and in views. */
     DISCARDED_ENERGY_OVERDRAWS(3),
+    /** A firm pledge leaves room for every set of a round's shared pledges that fits, in whichever order they arrived. */
+    PROTECTED_SUBSETS(5),
+    /** A grant that is empty or all declined prevents no deletion. */
+    DELETION_BESIDE_EMPTY_GRANTS(5),
+    /** A participant's departure waits only for the windows in which it has a commitment. */
+    COMMITTED_DELIVERY_END(5),
     /** Any operator may cancel a round, not only its opener. */
     SHARED_CANCELLATION(4),
     /** An operator may withdraw a pledge, which an outage needs while the pledge's round is open. */

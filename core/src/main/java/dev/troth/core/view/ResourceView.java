@@ -8,8 +8,13 @@ public interface ResourceView {
     /** Returns whether {@link #toProto} may take more than about a millisecond. */
     boolean isLarge();
 
-    /** Computes the escrow intervals. Do not call it on the fold thread. */
-    Resource toProto();
+    /** Computes the escrow intervals, without what has ended by {@code clockMillis}. Do not call it on the fold thread. */
+    Resource toProto(long clockMillis);
+
+    /** As {@link #toProto(long)}, at the time of the last block. */
+    default Resource toProto() {
+        return toProto(0);
+    }
 
     /** Returns the largest firm pledge that {@code window} admits. Do not call it on the fold thread. */
     long computeFreeKw(Window window);

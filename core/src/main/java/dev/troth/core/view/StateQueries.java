@@ -21,9 +21,9 @@ public interface StateQueries {
     @Nullable
     ResourceView getResource(String name);
 
-    /** Returns why the put would be refused now, or null. The request must be valid, and its terms canonical. */
+    /** Returns why the put would be refused at {@code clockMillis} or the last block's later time, or null. The request must be valid, and its terms canonical. */
     @Nullable
-    ApiError checkPutResource(Caller caller, PutResourceRequest request);
+    ApiError checkPutResource(Caller caller, PutResourceRequest request, long clockMillis);
 
     /** Returns the memory that a valid put would add, and what the limit on resources leaves. */
     CheckResourceResponse estimatePutResource(Caller caller, PutResourceRequest request);

@@ -139,17 +139,19 @@ class CapacityTest extends Scenario {
     }
 
     @Test
-    void marksTheSharedPledgeThatDoesNotFitBesideItsOwnRound() {
+    void marksOnlyTheSharedPledgeThatTheHomeCannotSelect() {
         openRound("home:later", createRoundTerms(10).setDeadlineMillis(DEADLINE + 10_000));
         submitAccepted("home:a", "a", createShared(PLANT, 20));
         submitAccepted("home:later", "first", createShared(PLANT, 15));
         submitAccepted("home:later", "second", createShared(PLANT, 12));
+        openRound("home:last", createRoundTerms(10).setDeadlineMillis(DEADLINE + 20_000));
+        submitAccepted("home:last", "large", createShared(PLANT, 21));
         federation.runUntil(DEADLINE + 200);
 
         assertThat(getResource(PLANT).getHoldersList())
                 .filteredOn(EscrowHolder::getExceedsCapacity)
                 .extracting(EscrowHolder::getPledgeId)
-                .containsExactly("east:second");
+                .containsExactly("east:large");
     }
 
     @Test

@@ -226,7 +226,7 @@ class CeilingTest extends ResourceScenario {
                 .setName("battery")
                 .setTerms(Defaults.apply(createResourceTerms(capacityKw).build()))
                 .build();
-        return federation.getOrganization("east").query(queries -> queries.checkPutResource(caller, request));
+        return federation.getOrganization("east").query(queries -> queries.checkPutResource(caller, request, 0));
     }
 
     private static ResourceTerms.Builder drawSchedule(SplittableRandom random, int minKw, int boundKw) {

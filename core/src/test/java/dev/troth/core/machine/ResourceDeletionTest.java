@@ -2,11 +2,14 @@ package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.AGENT;
+import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createPut;
 import static dev.troth.core.machine.Requests.createResponse;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_CAPACITY_IN_USE;
@@ -110,6 +113,48 @@ class ResourceDeletionTest extends ResourceScenario {
 
         assertThat(tryCommit(createWindow(5, 6), 21).getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
         commitPower(createWindow(5, 6), 20);
+    }
+
+    @Test
+    void deletesBesideTheEmptyGrantOfAParkedRound() {
+        putResources(80, "west:plant");
+        openRound("home:peak", createRoundTerms(80));
+        submitAccepted("home:peak", "p", createShared(BATTERY, 40));
+        submitAccepted("home:peak", "p", createFirm("west:plant", 80));
+        federation.pause("west", DEADLINE + 60_000);
+        federation.runUntil(DEADLINE + 8_000);
+        assertThat(deleteBattery(ADMIN, 1).getCode()).isEqualTo(ERROR_CODE_CAPACITY_IN_USE);
+        federation.execute("east", AGENT, createResponse("east:p", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        federation.runFor(5_000);
+
+        assertThat(deleteBattery(ADMIN, 1).getMessage()).isEmpty();
+
+        federation.storeCheckpoints();
+        federation.runUntil(DEADLINE + 120_000);
+        assertThat(getRound("east", "home:peak").getCommittedKw()).isEqualTo(80);
+        assertThat(listEffects("east")).isEmpty();
+        assertThat(federation.getOrganizations())
+                .allMatch(each -> each.listInvalidMessageReasons().isEmpty());
+    }
+
+    @Test
+    void keepsADeclinedGrantConsumedThroughADeletion() {
+        putResources(80, "west:plant");
+        openRound("home:peak", createRoundTerms(80));
+        submitAccepted("home:peak", "p", createShared(BATTERY, 30));
+        submitAccepted("home:peak", "p", createFirm("west:plant", 80));
+        federation.pause("west", DEADLINE + 60_000);
+        federation.runUntil(DEADLINE + 500);
+        federation.isolate("home", DEADLINE + 5_000);
+        federation.execute("east", AGENT, createResponse("east:p", EffectResponse.EFFECT_RESPONSE_DECLINED));
+
+        assertThat(deleteBattery(ADMIN, 1).getMessage()).isEmpty();
+
+        federation.storeCheckpoints();
+        federation.runUntil(DEADLINE + 120_000);
+        putBatteryAtVersion(2);
+        assertThat(tryCommit(createWindow(1, 2), 11).getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        commitPower(createWindow(1, 2), 10);
     }
 
     private ApiError deleteBattery(Caller caller, long version) {

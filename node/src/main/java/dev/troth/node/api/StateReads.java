@@ -49,6 +49,7 @@ final class StateReads {
     private record Scoped<T>(@Nullable T value, ResourceScope scope) {}
 
     private final ReplicaService replica;
+    private final OrganizationTime time;
     private final Executor queryExecutor;
     private final Executor smallViewExecutor;
     private final Executor bulkExecutor;
@@ -68,6 +69,7 @@ final class StateReads {
             FormerAgentReads formerReads) {
         this.formerReads = formerReads;
         this.replica = replica;
+        this.time = new OrganizationTime(replica);
         this.queryExecutor = queryExecutor;
         this.smallViewExecutor = smallViewExecutor;
         this.bulkExecutor = bulkExecutor;
@@ -118,8 +120,8 @@ final class StateReads {
         return Optional.of(window);
     }
 
-    private static Resource describeResource(ResourceView view, Optional<Window> window) {
-        Resource.Builder resource = view.toProto().toBuilder();
+    private Resource describeResource(ResourceView view, Optional<Window> window) {
+        Resource.Builder resource = view.toProto(time.getLowerBoundMillis()).toBuilder();
         window.map(view::computeFreeKw).ifPresent(resource::setFreeKw);
         return resource.build();
     }
@@ -136,11 +138,12 @@ final class StateReads {
                 .setTerms(Defaults.apply(request.getTerms()))
                 .setIfVersion(request.getIfVersion())
                 .build();
+        long clockMillis = time.getLowerBoundMillis();
         record Check(@Nullable ApiError refusal, CheckResourceResponse estimate) {}
         return replica.read(
                         false,
                         queries -> new Check(
-                                queries.checkPutResource(caller, canonical),
+                                queries.checkPutResource(caller, canonical, clockMillis),
                                 queries.estimatePutResource(caller, canonical)))
                 .thenApply(check -> {
                     if (check.refusal() != null) {
