@@ -36,6 +36,8 @@ and no new one after the window. The history checker has the home's blocks, so i
 ## Tests
 
 `FaultPairSweepTest` injects ordered pairs of a partition, a pause, a trip and a retirement in either direction, and keeps the plants' state outside the state machines.
+Version 4 leaves a plant unwarned for over 13 s in 15 of the 267 sampled pairs, and version 5 in none of all 1,872. The history checker rejects one of those 1,872, in both versions: the home activates a
+deferred effect that rests on an owner that it has retired. By the code, `DecidedEvaluation` counts a retired owner as fresh. The plant is now warned, but it is still told to act. That is open, and has its own test.
 `OwnerMonitoringTest` covers the timing, failovers, slow links, the bound on work, activation at each block, and planted errors for the checker and the replay.
 Two tests of known issues in `WarningTest` and `RetirementTest` now assert the warning.
 

@@ -24,9 +24,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -103,14 +106,41 @@ class FaultPairSweepTest {
                 .anyMatch(input -> input.first().kind() == FaultKind.RETIRED_BY_HOME);
     }
 
+    /** The plant has a warning in time. The sample omits this case, so a run of all cases fails at it. */
+    @Test
+    @Tag("known-issue")
+    void issuesADeferredEffectThatRestsOnARetiredOwner() {
+        Run run = new Run(
+                Rules.NEWEST,
+                new Case(
+                        Topology.CHAIN,
+                        new Fault(FaultKind.PARTITION, "west"),
+                        DEADLINE + 10,
+                        new Fault(FaultKind.RETIRED_BY_HOME, "east"),
+                        WINDOW_START));
+
+        assertThat(run.measureUnreportedMillis()).isLessThanOrEqualTo(DETECTION_MILLIS);
+        assertThat(run.listViolations())
+                .singleElement()
+                .asString()
+                .contains("home:pledge was told to act and got no notice", "rests on a pledge that was silent");
+    }
+
     private static List<Case> listUnreportedCases(Rules rules) {
         List<Case> cases = listCases();
+        Queue<String> violations = new ConcurrentLinkedQueue<>();
         List<Case> unreported = IntStream.range(0, cases.size() / STRIDE)
                 .parallel()
                 .mapToObj(index -> cases.get(index * STRIDE))
-                .filter(input -> new Run(rules, input).measureUnreportedMillis() > DETECTION_MILLIS)
+                .filter(input -> {
+                    Run run = new Run(rules, input);
+                    long unreportedMillis = run.measureUnreportedMillis();
+                    violations.addAll(run.listViolations());
+                    return unreportedMillis > DETECTION_MILLIS;
+                })
                 .toList();
         System.out.println(rules + ": " + unreported.size() + " of " + cases.size() / STRIDE + " pairs are unreported");
+        assertThat(violations).isEmpty();
         return unreported;
     }
 
@@ -182,12 +212,15 @@ class FaultPairSweepTest {
                     }
                 }
             }
-            federation.runFor(2 * OUTAGE_MILLIS);
-            assertThat(Promises.checkHistory(federation, UnaryOperator.identity())
-                            .violations())
-                    .as("%s", input)
-                    .isEmpty();
             return maxMillis;
+        }
+
+        /** Call it after {@link #measureUnreportedMillis}. */
+        List<String> listViolations() {
+            federation.runFor(2 * OUTAGE_MILLIS);
+            return Promises.checkHistory(federation, UnaryOperator.identity()).violations().stream()
+                    .map(violation -> input + ": " + violation)
+                    .toList();
         }
 
         private void injectFault(Fault fault) {
