@@ -35,10 +35,14 @@ final class LiveStateDownload {
         restartDownload();
     }
 
-    /** Call it periodically. Returns the rows once they are verified, and null before. */
+    /** Call it periodically. Returns false if no responsive source has the missing rows. */
+    boolean continueDownload() {
+        return download.selectSource();
+    }
+
+    /** Returns the rows once they are verified, and null before. */
     @Nullable
     List<EncodedRow> pollRows() {
-        download.selectSource();
         return isVerified ? rows : null;
     }
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,11 @@ final class OfferCollector {
                 id,
                 _ -> client.sendQuery(
                         id, StateQuery.newBuilder().setOffers(true).build())));
+    }
+
+    /** Forgets the replicas that a later key set has removed. */
+    void retainMembers(Predicate<String> isMember) {
+        calls.keySet().removeIf(isMember.negate());
     }
 
     long countAnswers() {

@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,16 @@ final class RetainedSnapshots {
     /** A durable snapshot's lease also lasts for this many checkpoints, so it does not end while the group needs its reader. */
     private static final int LEASE_CHECKPOINT_COUNT = 30;
 
+    /** How long a snapshot stays after it was last offered as one of the newest. It is offered again for half of that time. */
+    private static final Duration OFFER_LEASE = Duration.ofSeconds(30);
+
     private static final class Entry {
         /** Null until the checkpoint is stored. */
         volatile @Nullable StateSnapshot snapshot;
 
         volatile @Nullable Certificate nextCertificate;
         volatile long leaseEndNanos;
+        volatile long offerEndNanos;
         volatile boolean hasLiveState = true;
         final AtomicInteger unreadCheckpointCount = new AtomicInteger();
 
@@ -54,6 +59,7 @@ final class RetainedSnapshots {
 
         Entry(long nowNanos) {
             leaseEndNanos = nowNanos;
+            offerEndNanos = nowNanos;
         }
     }
 
@@ -91,8 +97,8 @@ final class RetainedSnapshots {
     /** Opens the snapshots that an earlier process made durable, which any of {@code memberIds} may read. Call it after the loaded checkpoint is retained. */
     synchronized void restoreSnapshots(List<String> memberIds) {
         for (UndoLog log : UndoLog.listLogs(store)) {
-            Entry entry = entriesByHeight.computeIfAbsent(
-                    log.height(), _ -> new Entry(nanoClock.getAsLong() + LEASE.toNanos()));
+            Entry entry = entriesByHeight.computeIfAbsent(log.height(), _ -> new Entry(nanoClock.getAsLong()));
+            entry.leaseEndNanos = nanoClock.getAsLong() + LEASE.toNanos();
             entry.isDurable = true;
             entry.readerIds.addAll(memberIds);
             if (entry.snapshot == null) {
@@ -138,16 +144,30 @@ final class RetainedSnapshots {
         }
     }
 
+    /** Renews only the newest snapshots, so that a replica that asks at each of many starts does not accumulate them. */
     List<StateOffer> listOffers() {
         List<StateOffer> offers = new ArrayList<>();
-        entriesByHeight.forEach((height, entry) -> {
-            StateOffer.Builder offer =
-                    readSnapshot(height, /* needsLiveState= */ true, snapshot -> createOffer(snapshot, height));
-            Certificate certificate = entry.nextCertificate;
-            if (offer != null) {
-                offers.add((certificate == null ? offer : offer.setCertificate(certificate)).build());
-            }
-        });
+        long nowNanos = nanoClock.getAsLong();
+        lock.readLock().lock();
+        try {
+            streamNewestFirst()
+                    .limit(MIN_SNAPSHOT_COUNT)
+                    .forEach(entry -> entry.getValue().offerEndNanos = nowNanos + OFFER_LEASE.toNanos());
+            entriesByHeight.forEach((height, entry) -> {
+                StateSnapshot snapshot = entry.snapshot;
+                StateOffer.Builder offer = snapshot != null
+                                && entry.hasLiveState
+                                && entry.offerEndNanos - nowNanos >= OFFER_LEASE.toNanos() / 2
+                        ? createOffer(snapshot, height)
+                        : null;
+                Certificate certificate = entry.nextCertificate;
+                if (offer != null) {
+                    offers.add((certificate == null ? offer : offer.setCertificate(certificate)).build());
+                }
+            });
+        } finally {
+            lock.readLock().unlock();
+        }
         return offers;
     }
 
@@ -171,12 +191,9 @@ final class RetainedSnapshots {
     /** Call it once for each stored checkpoint. A snapshot's history stays while {@code mayBeCopying} accepts one of its readers. */
     synchronized void closeExpiredSnapshots(Predicate<String> mayBeCopying) {
         entriesByHeight.values().forEach(entry -> entry.unreadCheckpointCount.incrementAndGet());
-        entriesByHeight.descendingMap().entrySet().stream()
-                .filter(entry -> entry.getValue().snapshot != null)
+        streamNewestFirst()
                 .skip(MIN_SNAPSHOT_COUNT)
-                .filter(entry -> nanoClock.getAsLong() - entry.getValue().leaseEndNanos >= 0)
-                .filter(entry -> !entry.getValue().isDurable
-                        || entry.getValue().unreadCheckpointCount.get() >= LEASE_CHECKPOINT_COUNT)
+                .filter(entry -> isExpired(entry.getValue()))
                 .forEach(entry -> {
                     if (entry.getValue().isDurable
                             && entry.getValue().readerIds.stream().anyMatch(mayBeCopying)) {
@@ -189,6 +206,18 @@ final class RetainedSnapshots {
 
     synchronized void closeAllSnapshots() {
         entriesByHeight.keySet().forEach(this::closeSnapshot);
+    }
+
+    private Stream<Map.Entry<Long, Entry>> streamNewestFirst() {
+        return entriesByHeight.descendingMap().entrySet().stream().filter(entry -> entry.getValue().snapshot != null);
+    }
+
+    /** The lease of a read ends once every reader has begun a later transfer. */
+    private boolean isExpired(Entry entry) {
+        long nowNanos = nanoClock.getAsLong();
+        boolean isRead = !entry.readerIds.isEmpty()
+                && (nowNanos - entry.leaseEndNanos < 0 || entry.unreadCheckpointCount.get() < LEASE_CHECKPOINT_COUNT);
+        return !isRead && nowNanos - entry.offerEndNanos >= 0;
     }
 
     private void closeSnapshot(long height) {

@@ -71,15 +71,16 @@ final class RowDownload {
         return sourceId;
     }
 
-    /** Starts the download, or leaves a source that has failed. Call it periodically. */
-    void selectSource() {
-        String selectedId = sources.selectSource(sourceId);
+    /** Starts the download, or leaves a source that has failed. Call it periodically. Returns false if no source can continue it. */
+    boolean selectSource() {
+        String selectedId = sources.selectSource(sourceId, TransferRanges.needsLiveState(createPageQuery()));
         if (selectedId != null && !selectedId.equals(sourceId) && !hasEnded()) {
             sourceId = selectedId;
             nextPackNumber = 0;
             call.cancel(false);
             requestPage();
         }
+        return selectedId != null;
     }
 
     /** No listener is called after this. */
@@ -93,15 +94,15 @@ final class RowDownload {
         return remainingRanges.isEmpty() && !needsPacks;
     }
 
+    private StateQuery.Builder createPageQuery() {
+        return remainingRanges.isEmpty()
+                ? StateQuery.newBuilder().setFirstPackNumber(nextPackNumber)
+                : createScan(remainingRanges, Integer.MAX_VALUE);
+    }
+
     private void requestPage() {
-
         long number = ++callCount;
-        call = sources.sendQuery(
-                sourceId,
-                remainingRanges.isEmpty()
-                        ? StateQuery.newBuilder().setFirstPackNumber(nextPackNumber)
-                        : createScan(remainingRanges, Integer.MAX_VALUE));
-
+        call = sources.sendQuery(sourceId, createPageQuery());
         var _ = call.thenAccept(page -> executor.execute(() -> {
             if (number == callCount && !hasEnded() && !page.getUnavailable()) {
                 receivePage(decodeRows(page), page.getTruncated());

@@ -97,10 +97,10 @@ final class SnapshotServer {
         if (!query.hasLookup()) {
             snapshots.makeDurable(query.getHeight(), replicaId);
         }
-        boolean needsLiveState = query.getScan().getRangesList().stream()
-                .anyMatch(range -> !TransferRanges.isDeferred(range.getStart().toByteArray()));
         return snapshots.readSnapshot(
-                query.getHeight(), needsLiveState, store -> ResultBuilder.evaluateQuery(store, query));
+                query.getHeight(),
+                TransferRanges.needsLiveState(query),
+                store -> ResultBuilder.evaluateQuery(store, query));
     }
 
     private @Nullable StateResult listOffers() {

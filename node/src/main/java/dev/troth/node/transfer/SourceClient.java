@@ -103,12 +103,16 @@ final class SourceClient {
             other.isOvertaken |= other.sourceId.equals(senderId) && response.getSentNanos() - other.sentNanos > 0;
         }
         Call call = calls.get(response.getCallId());
-        if (call == null || !call.sourceId.equals(senderId) || response.getOffset() != call.receivedBytes.size()) {
+        if (call == null || !call.sourceId.equals(senderId)) {
+            return null;
+        }
+        // Another result can end before the requested offset, so its response can have any offset.
+        boolean isSameResult = call.receivedBytes.isEmpty() || call.resultChecksum == response.getResultChecksum();
+        if (isSameResult && response.getOffset() != call.receivedBytes.size()) {
             return null;
         }
         call.route.onResponse(
                 response.getData().size(), Math.max(0, environment.getMonotonicNanos() - response.getSentNanos()));
-        boolean isSameResult = call.receivedBytes.isEmpty() || call.resultChecksum == response.getResultChecksum();
         call.receivedBytes = isSameResult ? call.receivedBytes.concat(response.getData()) : ByteString.EMPTY;
         call.resultChecksum = response.getResultChecksum();
         if (isSameResult && call.receivedBytes.size() >= response.getResultSize()) {

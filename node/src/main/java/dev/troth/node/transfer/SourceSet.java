@@ -27,6 +27,9 @@ final class SourceSet {
     private static final class Source {
         long heardNanos;
 
+        /** False after the source's restart, which keeps only the checkpoint's history. */
+        boolean hasLiveState = true;
+
         CompletableFuture<StateResult> renewal = CompletableFuture.completedFuture(StateResult.getDefaultInstance());
 
         Source(long nowNanos) {
@@ -69,12 +72,28 @@ final class SourceSet {
     CompletableFuture<StateResult> sendQuery(String sourceId, StateQuery.Builder query) {
         CompletableFuture<StateResult> call =
                 client.sendQuery(sourceId, query.setHeight(height).build());
+        boolean needsLiveState = TransferRanges.needsLiveState(query);
         var _ = call.thenAccept(result -> {
-            if (result.getUnavailable()) {
+            if (result.getUnavailable() && needsLiveState) {
+                // The next renewal shows whether it has lost the history too.
+                recordLostLiveState(sourceId);
+            } else if (result.getUnavailable()) {
                 removeSource(sourceId);
             }
         });
         return call;
+    }
+
+    private synchronized void recordLostLiveState(String sourceId) {
+        Source source = sourcesById.get(sourceId);
+        if (source != null) {
+            source.hasLiveState = false;
+        }
+    }
+
+    /** Returns whether enough sources are left to answer the reads of the history. */
+    synchronized boolean canAnswerReads() {
+        return sourcesById.size() >= MIN_AGREEING_COUNT && !isExhausted();
     }
 
     synchronized List<String> listIds() {
@@ -104,12 +123,13 @@ final class SourceSet {
         }
     }
 
-    /** Returns {@code currentId} unless another source has answered much later, or null if no source is left. */
-    synchronized @Nullable String selectSource(String currentId) {
+    /** Returns {@code currentId} unless another source has answered much later, or null if no responsive source has the needed rows. */
+    synchronized @Nullable String selectSource(String currentId, boolean needsLiveState) {
         long nowNanos = nanoClock.getAsLong();
         long minSilenceNanos = getMinSilenceNanos();
         List<String> responsiveIds = sourcesById.entrySet().stream()
                 .filter(entry -> nowNanos - entry.getValue().heardNanos - minSilenceNanos <= MAX_SILENCE_NANOS)
+                .filter(entry -> entry.getValue().hasLiveState || !needsLiveState)
                 .map(Map.Entry::getKey)
                 .toList();
         return responsiveIds.contains(currentId)

@@ -164,9 +164,15 @@ public final class StateTransfer {
                         member.getReplicaId().equals(replicaId) && (!member.getReporting() || member.getIncomplete()));
     }
 
+    /** A former member stays connected only until it is revoked, so it is no source. */
+    private List<String> listConnectedMemberIds() {
+        return links.getConnectedReplicaIds().stream().filter(links::isMember).toList();
+    }
+
     private void collectOffers(OfferCollector offers, long minHeight, StateInstaller installer) {
-        List<String> connectedIds = links.getConnectedReplicaIds();
+        List<String> connectedIds = listConnectedMemberIds();
         offers.requestOffers(connectedIds);
+        offers.retainMembers(links::isMember);
         if (offers.countAnswers() < links.getKeySet().getMembersCount() - 1
                 && !isStepOlderThan(OFFER_TIMEOUT
                         .multipliedBy(offers.countAnswers() == 1 && connectedIds.size() > 1 ? 3 : 1)
@@ -186,7 +192,7 @@ public final class StateTransfer {
         var selected = new SourceSet(
                 environment::getMonotonicNanos,
                 client,
-                links::getConnectedReplicaIds,
+                this::listConnectedMemberIds,
                 selection.certified().height(),
                 sourceIds);
         sources = selected;
@@ -200,16 +206,16 @@ public final class StateTransfer {
         List<EncodedRow> rows = download.pollRows();
         if (rows != null) {
             beginStep(() -> installLiveState(rows, attempt));
-        } else if (attempt.sources().isExhausted()) {
+        } else if (!attempt.sources().canAnswerReads() || !download.continueDownload()) {
             download.cancel();
-            endAttempt("no source of the live state is left");
+            endAttempt("too few sources still have the checkpoint");
         } else {
             repeatStep(() -> downloadLiveState(attempt));
         }
     }
 
     private void installLiveState(List<EncodedRow> rows, Attempt attempt) {
-        if (attempt.sources().isExhausted() || isStepOlderThan(INSTALLATION_TIMEOUT)) {
+        if (!attempt.sources().canAnswerReads() || isStepOlderThan(INSTALLATION_TIMEOUT)) {
             endAttempt(
                     "the replica could not skip to height=" + attempt.sources().getHeight() + " in time");
             return;

@@ -2,6 +2,7 @@ package dev.troth.node.transfer;
 
 import dev.troth.core.digest.StateParts;
 import dev.troth.core.store.KeyRange;
+import dev.troth.proto.StateQueryOrBuilder;
 import java.util.List;
 
 /** Which rows a replica downloads before it executes blocks, and which are <em>deferred</em> until afterwards. */
@@ -32,5 +33,11 @@ final class TransferRanges {
     /** Returns whether the {@link ProjectionSum} covers {@code key}. */
     static boolean isProjection(byte[] key) {
         return key[0] >= FIRST_PROJECTION_PREFIX && key[0] < PROJECTION_SUM_PREFIX && key[0] != TOKEN_PREFIX;
+    }
+
+    /** Returns whether {@code query} scans rows that a source loses in a restart. */
+    static boolean needsLiveState(StateQueryOrBuilder query) {
+        return query.getScan().getRangesList().stream()
+                .anyMatch(range -> !isDeferred(range.getStart().toByteArray()));
     }
 }

@@ -50,6 +50,10 @@ public final class ArchiveRepair {
     // Confined to the executor.
     private long requestedHeight;
     private int emptyResponseCount;
+
+    /** Whether a replica has sent the requested skipped block, which this one may be unable to verify before its installation. */
+    private boolean hasUnverifiedCopy;
+
     private int loggedDamagedCount;
     private boolean verifying;
 
@@ -142,14 +146,14 @@ public final class ArchiveRepair {
         executor.execute(() -> {
             long firstHeight = response.getRequest().getFirstHeight();
             List<ArchivedBlock> blocks = response.getBlocksList();
-            repairRun(
-                    firstHeight,
-                    firstHeight <= archive.getSkippedHeight() ? verifier.selectCertifiedBlocks(blocks) : blocks,
-                    "another replica");
+            List<ArchivedBlock> certified =
+                    firstHeight <= archive.getSkippedHeight() ? verifier.selectCertifiedBlocks(blocks) : blocks;
+            repairRun(firstHeight, certified, "another replica");
             if (!archive.isDamaged(firstHeight)) {
                 continueRepair();
             } else if (firstHeight == requestedHeight && !response.hasChunk()) {
                 emptyResponseCount++;
+                hasUnverifiedCopy |= certified.isEmpty() && !blocks.isEmpty();
                 transfers.rejectResponse(TransferPurpose.TRANSFER_PURPOSE_REPAIR);
             }
         });
@@ -227,7 +231,7 @@ public final class ArchiveRepair {
     /** Asks every replica for each damaged height in turn, so that one that no replica has does not block the others. */
     private void requestRepair() {
         boolean hasAskedAll = emptyResponseCount >= transfers.getReplicaCount();
-        if (hasAskedAll && emptyResponseCount > 0) {
+        if (hasAskedAll && emptyResponseCount > 0 && !hasUnverifiedCopy) {
             failureListener.run();
         }
         long minHeight = deferredHeight + 1;
@@ -249,6 +253,7 @@ public final class ArchiveRepair {
                         Math.clamp(range.getCount(), 1, MAX_REPAIR_BLOCK_COUNT))) {
             if (hasAskedAll || range.firstHeight() != requestedHeight) {
                 emptyResponseCount = 0;
+                hasUnverifiedCopy = false;
             }
             requestedHeight = range.firstHeight();
         }

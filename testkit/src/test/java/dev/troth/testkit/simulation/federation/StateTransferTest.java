@@ -18,8 +18,11 @@ import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
 import dev.troth.proto.GetRoundRequest;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.Member;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.RespondToEffectRequest;
@@ -30,15 +33,18 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundRow;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.StateQuery;
+import dev.troth.proto.StateRequest;
 import dev.troth.proto.StateTraffic;
 import dev.troth.proto.Token;
 import dev.troth.proto.TokenRow;
 import dev.troth.proto.TransferPurpose;
+import dev.troth.proto.TransferRequest;
 import dev.troth.proto.TransferTraffic;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -54,12 +60,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StateTransferTest extends ArchiveDamageScenario {
     private static final String EFFECT_ID = "org-2:old";
 
+    private final List<List<ByteString>> lookups = new ArrayList<>();
     private SimulatedReplica receiver;
     private List<SimulatedReplica> sources;
     private boolean dropsPackRequests;
     private boolean dropsCopyFromFirstSource;
     private boolean dropsRepairRequests;
     private boolean dropsRaftMessages;
+    private boolean dropsLaterChunks;
+    private boolean clearsSignatures;
+    private int droppedChunkCount;
+    private int fetchRequestCount;
     private long maxReportedArchivedHeight;
     private long transferredBytes;
     private long transferredBlockBytes;
@@ -86,8 +97,8 @@ class StateTransferTest extends ArchiveDamageScenario {
                 .toList();
         simulation
                 .getNetwork()
-                .setFrameInterceptor(
-                        (sender, target, frame) -> isDropped(sender, target, frame) ? List.of() : List.of(frame));
+                .setFrameInterceptor((sender, target, frame) ->
+                        isDropped(sender, target, frame) ? List.of() : List.of(alterFrame(sender, target, frame)));
     }
 
     @Test
@@ -193,23 +204,13 @@ class StateTransferTest extends ArchiveDamageScenario {
     @Test
     void storesNoSkippedBlockWithoutValidSignatures() {
         installWithoutHistory();
-        simulation.getNetwork().setFrameInterceptor((sender, target, frame) -> {
-            if (!target.equals(receiver.getMachine())
-                    || !sender.getOrganizationId().equals(participant.getId())
-                    || frame.byteAt(0) != GroupChannel.BLOCK_TRANSFER.getCode()) {
-                return List.of(frame);
-            }
-            TransferTraffic.Builder traffic =
-                    Protobufs.parseTrusted(TransferTraffic.parser(), frame.substring(1), "frame").toBuilder();
-            traffic.getResponseBuilder()
-                    .getBlocksBuilderList()
-                    .forEach(block -> block.getCertificateBuilder().clearSignatures());
-            return List.of(frame.substring(0, 1).concat(traffic.build().toByteString()));
-        });
+        dropsPackRequests = false;
+        dropsRepairRequests = false;
+        clearsSignatures = true;
         simulation.runFor(ofSeconds(10));
 
         assertThatThrownBy(() -> receiver.getHistory().readBlock(1)).isInstanceOf(ApiException.class);
-        simulation.getNetwork().setFrameInterceptor((_, _, frame) -> List.of(frame));
+        clearsSignatures = false;
         assertCopyCompletes();
     }
 
@@ -663,6 +664,178 @@ class StateTransferTest extends ArchiveDamageScenario {
         assertThat(transferredBytes + transferredBlockBytes).isGreaterThan(2 * inputBytes);
     }
 
+    /** The result of the repeated scan is shorter than the part that the receiver already has. */
+    @Test
+    void keepsASourceThatRestartsBetweenTwoChunksOfTheLiveState() {
+        call(sources.getFirst(), putResource("large", createLargeTerms().toBuilder()));
+        appendCheckpoint();
+        appendCheckpoint();
+        dropsLaterChunks = true;
+        dropsPackRequests = true;
+        restartWithEmptyDisk();
+        simulation.runUntil("a page is partly received", () -> droppedChunkCount > 0, ofSeconds(5));
+        SimulatedReplica source = sources.stream()
+                .filter(candidate -> candidate.getMachine().equals(lastScannedMachine))
+                .findFirst()
+                .orElseThrow();
+
+        source.beginOutage(SimulatedMachine::crash).run();
+        dropsLaterChunks = false;
+
+        simulation.runUntil("the state is installed", () -> countInstallations() == 1, ofSeconds(10));
+        assertReceiverHasTwoSources();
+        assertCopyCompletesWithoutRestart();
+    }
+
+    @Test
+    void selectsNoReplacedReplicaAsASource() {
+        SimulatedReplica replaced = receiver;
+        Member successor = participant.createNextMember();
+        receiver = participant.startReplica(successor, getFederation());
+        KeySet.Builder next = participant.getKeySet().toBuilder().setEpoch(1);
+        next.setMembers(participant.getReplicas().indexOf(replaced), successor);
+        dropsPackRequests = true;
+        silentSource = sources.getFirst();
+
+        call(sources.getFirst(), service -> service.changeKeySet(ADMIN, next.build()));
+        simulation.runUntil("the receiver has an offer", () -> transferredBytes > 0, ofSeconds(10));
+        simulation.runFor(ofMillis(300));
+        silentSource = null;
+
+        simulation.runUntil("the state is installed", () -> countInstallations() == 1, ofSeconds(10));
+        simulation.runFor(ofSeconds(5));
+        assertReceiverHasTwoSources();
+    }
+
+    @Test
+    void sourcesRetainABoundedNumberOfCheckpointsForAReceiverThatKeepsCrashing() {
+        for (int count = 0; count < 15; count++) {
+            installWithoutHistory();
+            appendCheckpoint();
+        }
+
+        // Each undo log has one header row. Four restarts fit into the 30 s of an offer.
+        assertThat(sources)
+                .allSatisfy(source -> assertThat(source.getStateReader()
+                                .scan(new byte[] {0x7E, 0}, new byte[] {0x7E, 1}, Integer.MAX_VALUE))
+                        .hasSizeBetween(1, 5));
+        assertCopyCompletes();
+    }
+
+    /** Before its installation, a receiver cannot verify the blocks of a later key epoch, as if they had no signatures. */
+    @Test
+    void rebuildsNoSkippedBlockThatAnotherReplicaHasSent() {
+        installWithoutHistory();
+        dropsPackRequests = false;
+        dropsRepairRequests = false;
+        clearsSignatures = true;
+        simulation.runFor(ofSeconds(5));
+        dropsRepairRequests = true;
+        fetchRequestCount = 0;
+
+        simulation.runFor(ofSeconds(40));
+
+        assertThat(receiver.getStatus().getDamagedBlockCount()).isPositive();
+        assertThat(fetchRequestCount).isZero();
+        clearsSignatures = false;
+        assertCopyCompletes();
+    }
+
+    /** Passes while each block's pledge names cost a round trip of their own. */
+    @Test
+    @Tag("known-issue")
+    void fallsBehindDuringTheCopyIfBlocksArriveFasterThanOnePerRoundTrip() {
+        call(home.findLeader(), openRound("busy", 1_000, ofSeconds(500)));
+        installWithoutHistory();
+        simulation.getNetwork().setExtraDelay(receiver.getMachine(), ofMillis(100));
+
+        // The test's thread does not run while a read of the receiver waits, so every step is scheduled.
+        List<Long> lags = new ArrayList<>();
+        IntStream.range(0, 300)
+                .forEach(index -> context.schedule(ofMillis(25L * index), () -> {
+                    var _ = send(sources.getFirst(), submit("org-1:busy", "p" + index, "org-2:plant"));
+                    if (index % 150 == 149) {
+                        lags.add(sources.getFirst().getStatus().getCertifiedHeight()
+                                - receiver.getStatus().getCertifiedHeight());
+                    }
+                }));
+        simulation.runFor(ofSeconds(8));
+
+        assertThat(lags.getFirst()).isGreaterThan(50);
+        assertThat(lags.getLast()).isGreaterThan(lags.getFirst() + 50);
+    }
+
+    /** Passes while the pages of an open round are not fetched together. */
+    @Test
+    @Tag("known-issue")
+    void looksUpEachPledgePageOfAnOpenRoundInAQueryOfItsOwn() {
+        call(home.findLeader(), openRound("large", 1_000, ofSeconds(500)));
+        simulation.runFor(ofSeconds(1));
+        int pageCount = 5;
+        IntStream.range(0, pageCount * 64)
+                .mapToObj(index -> send(sources.getFirst(), submit("org-1:large", "p" + index, "org-2:plant")))
+                .toList()
+                .forEach(this::await);
+        appendCheckpoint();
+        appendCheckpoint();
+        appendCheckpoint();
+
+        installWithoutHistory();
+
+        assertThat(lookups)
+                .containsAll(IntStream.range(0, pageCount)
+                        .mapToObj(index -> List.of(ByteString.copyFrom(Table.PLEDGE_PAGE.getKey("org-1:large", index))))
+                        .toList());
+    }
+
+    /** Passes while an attempt pauses the execution although the log has not reached its checkpoint. */
+    @Test
+    @Tag("known-issue")
+    void executesNoBlockForTenSecondsIfItCannotSkipToTheDownloadedState() {
+        Runnable restart = receiver.beginOutage(SimulatedMachine::crash);
+        getStorage().eraseStateStore();
+        appendCheckpoint();
+        appendCheckpoint();
+        dropsRaftMessages = true;
+        restart.run();
+
+        simulation.runFor(ofSeconds(9));
+        assertThat(receiver.getHistory().getChainState()).isNull();
+        simulation.runFor(ofSeconds(6));
+        assertThat(receiver.getHistory().getChainState()).isNotNull();
+        assertThat(countInstallations()).isZero();
+    }
+
+    /** With one source, the read would end only with the copy. */
+    private void assertReceiverHasTwoSources() {
+        context.schedule(ofSeconds(10), () -> dropsPackRequests = false);
+        assertThat(receiver.getStateReader().get(Table.PLEDGE_NAME.getKey("unused")))
+                .isNull();
+        assertThat(dropsPackRequests).isTrue();
+    }
+
+    private Federation getFederation() {
+        return sources.getFirst().getHistory().getChainState().getInboxState().getFederation();
+    }
+
+    private static ByteString clearSignatures(ByteString frame) {
+        TransferTraffic.Builder traffic =
+                Protobufs.parseTrusted(TransferTraffic.parser(), frame.substring(1), "frame").toBuilder();
+        traffic.getResponseBuilder()
+                .getBlocksBuilderList()
+                .forEach(block -> block.getCertificateBuilder().clearSignatures());
+        return frame.substring(0, 1).concat(traffic.build().toByteString());
+    }
+
+    private ByteString alterFrame(SimulatedMachine sender, SimulatedMachine target, ByteString frame) {
+        return clearsSignatures
+                        && target.equals(receiver.getMachine())
+                        && sender.getOrganizationId().equals(participant.getId())
+                        && frame.byteAt(0) == GroupChannel.BLOCK_TRANSFER.getCode()
+                ? clearSignatures(frame)
+                : frame;
+    }
+
     private void installWithoutHistory() {
         dropsPackRequests = true;
         dropsRepairRequests = true;
@@ -813,9 +986,14 @@ class StateTransferTest extends ArchiveDamageScenario {
                     Protobufs.parseTrusted(RaftEnvelope.parser(), frame.substring(1), "frame")
                             .getArchivedHeight());
         } else if (code == GroupChannel.STATE_TRANSFER.getCode()) {
-            StateQuery query = Protobufs.parseTrusted(StateTraffic.parser(), frame.substring(1), "frame")
-                    .getRequest()
-                    .getQuery();
+            StateRequest request = Protobufs.parseTrusted(StateTraffic.parser(), frame.substring(1), "frame")
+                    .getRequest();
+            StateQuery query = request.getQuery();
+            lookups.add(query.getLookup().getKeysList());
+            if (dropsLaterChunks && request.getOffset() > 0) {
+                droppedChunkCount++;
+                return true;
+            }
             if (silentSource != null && target.equals(silentSource.getMachine())) {
                 return true;
             }
@@ -826,12 +1004,15 @@ class StateTransferTest extends ArchiveDamageScenario {
                     || (dropsCopyFromFirstSource
                             && query.getScan().getLimit() == Integer.MAX_VALUE
                             && target.equals(sources.getFirst().getMachine()));
+        } else if (code == GroupChannel.BLOCK_TRANSFER.getCode()) {
+            TransferRequest request = Protobufs.parseTrusted(TransferTraffic.parser(), frame.substring(1), "frame")
+                    .getRequest();
+            fetchRequestCount +=
+                    request.getPurpose() == TransferPurpose.TRANSFER_PURPOSE_EXECUTE && request.getFirstHeight() > 0
+                            ? 1
+                            : 0;
+            return dropsRepairRequests && request.getPurpose() == TransferPurpose.TRANSFER_PURPOSE_REPAIR;
         }
-        return dropsRepairRequests
-                && code == GroupChannel.BLOCK_TRANSFER.getCode()
-                && Protobufs.parseTrusted(TransferTraffic.parser(), frame.substring(1), "frame")
-                                .getRequest()
-                                .getPurpose()
-                        == TransferPurpose.TRANSFER_PURPOSE_REPAIR;
+        return false;
     }
 }
