@@ -48,12 +48,15 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
 
     /** Returns why the group cannot continue from this replica's history, whatever its peers have seen, or null if it can. */
     @Nullable
-    String findSiteRefusal(boolean lacksSigningKey) {
+    String findSiteRefusal(KeySet keySet, boolean lacksSigningKey) {
         if (recovery.isBounded()) {
             return "it already takes part in its group. If the group has lost its majority, restart this replica first";
         }
-        if (!recovery.getSilentVoterIds().isEmpty()) {
-            return "replicas " + String.join(", ", recovery.getSilentVoterIds())
+        List<String> silentIds = usesMembersAsVoters(keySet)
+                ? recovery.getSilentIds(GroupMesh.getMemberIds(keySet))
+                : recovery.getSilentVoterIds();
+        if (!silentIds.isEmpty()) {
+            return "replicas " + String.join(", ", silentIds)
                     + " have not answered it. Restore the keys"
                     + " of each lost one with `troth backup restore-keys`, and start it at its former address";
         }
@@ -79,6 +82,15 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
         return recovery.hasLogWithCertifiedBlocks()
                 ? findUncomparedArchiveRefusal(ownState)
                 : findArchiveRefusal(/* acceptsDataLoss= */ true);
+    }
+
+    /**
+     * Returns whether a site recovery continues with the members of {@code keySet}, the latest one, in place of the known voters.
+     * If an archive is further than every log, those voters can include a replica that the archive has removed.
+     */
+    boolean usesMembersAsVoters(KeySet keySet) {
+        return !recovery.hasLogWithCertifiedBlocks()
+                && !GroupMesh.getMemberIds(keySet).containsAll(recovery.getSilentVoterIds());
     }
 
     /** Without a majority of the signing keys, the group would commit blocks that it cannot certify. */

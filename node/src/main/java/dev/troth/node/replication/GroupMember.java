@@ -181,10 +181,14 @@ final class GroupMember {
      * recent one that remains, or continues from its archive if that is further. Requires that the {@link DeclarationRules} allow it.
      */
     void declareDiskIntact(LongUnaryOperator leaderTermReader) {
+        declareDiskIntact(leaderTermReader, recovery.getLatestVoters().ids());
+    }
+
+    private void declareDiskIntact(LongUnaryOperator leaderTermReader, List<String> voterIds) {
         if (recovery.isRecovered() || recovery.hasKeptOwnDisk() || recovery.hasLogWithCertifiedBlocks()) {
             recovery.declareBound(findDeclaredPosition());
         } else {
-            replaceLogWithArchive(Math.toIntExact(leaderTermReader.applyAsLong(certifiedHeight)));
+            replaceLogWithArchive(Math.toIntExact(leaderTermReader.applyAsLong(certifiedHeight)), voterIds);
             recovery.declareBound(restored.getLastPosition());
         }
     }
@@ -204,7 +208,7 @@ final class GroupMember {
     /** Returns why {@link #recoverSite} would be unsafe, or null. {@code unarchivedHeaders} has each peer's last header, unless the archive has it. */
     @Nullable
     String findSiteRefusal(Map<String, BlockHeader> unarchivedHeaders) {
-        String refusal = declarationRules.findSiteRefusal(lacksSigningKey());
+        String refusal = declarationRules.findSiteRefusal(mesh.getKeySet(), lacksSigningKey());
         if (refusal != null) {
             return refusal;
         }
@@ -236,7 +240,12 @@ final class GroupMember {
                         .setTerm(Math.toIntExact(knownTerm + ReplicatedLog.SITE_RECOVERY_TERM_GAP))
                         .setCandidateId(replicaId)
                         .build());
-        declareDiskIntact(leaderTermReader);
+        KeySet keySet = mesh.getKeySet();
+        declareDiskIntact(
+                leaderTermReader,
+                declarationRules.usesMembersAsVoters(keySet)
+                        ? GroupMesh.getMemberIds(keySet)
+                        : recovery.getLatestVoters().ids());
         declareOtherDisks(DeclaredDisks.DECLARED_DISKS_ALL);
     }
 
@@ -379,7 +388,7 @@ final class GroupMember {
     }
 
     /** Makes the archive a snapshot that is more recent than every log, so that each replica installs it and fetches the blocks. */
-    private void replaceLogWithArchive(int leaderTerm) {
+    private void replaceLogWithArchive(int leaderTerm, List<String> voterIds) {
         int term = 1
                 + Math.max(
                         leaderTerm,
@@ -397,8 +406,7 @@ final class GroupMember {
                 .setIndex(index)
                 .setTerm(term)
                 .setVotersIndex(index)
-                .setVoters(RaftVoters.newBuilder()
-                        .addAllIds(recovery.getLatestVoters().ids()))
+                .setVoters(RaftVoters.newBuilder().addAllIds(voterIds))
                 .setArchivedHeight(certifiedHeight)
                 .setHeight(certifiedHeight)
                 .addAllKeySets(keySet.getEpoch() == 0 ? List.of() : List.of(keySet))

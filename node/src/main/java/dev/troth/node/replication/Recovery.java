@@ -307,7 +307,7 @@ final class Recovery {
         return voterIds.stream().map(answers::get).filter(Objects::nonNull);
     }
 
-    private List<String> getSilentIds(List<String> voterIds) {
+    List<String> getSilentIds(List<String> voterIds) {
         return voterIds.stream()
                 .filter(id -> !id.equals(replicaId) && !answers.containsKey(id))
                 .toList();

@@ -16,6 +16,7 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +136,8 @@ class RetiredKeysTest {
         assertThat(countHaltedReplicas()).isZero();
     }
 
+    /** Passes while a second history with rotated keys is not halted. */
+    @Tag("known-issue")
     @ParameterizedTest
     @CsvSource({"false,20", "true,20", "true,1", "true,5", "false,4"})
     void suspendsTheOnlyPeerOfARotatedSecondHistory(boolean hasLostRotation, int messageCount) {

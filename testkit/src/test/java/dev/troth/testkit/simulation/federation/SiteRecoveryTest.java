@@ -173,6 +173,93 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThatPledgesClear();
     }
 
+    /** The survivor has missed the replacement, or no log is left and the federation file names the voters. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesFromABackupWithoutAMemberThatItHasReplaced(boolean hasSurvivorsLog) {
+        Member successor = participant.createNextMember();
+        SimulatedReplica added = participant.startReplica(successor, createFederation());
+        KeySet grown = participant.getKeySet().toBuilder()
+                .setEpoch(1)
+                .addMembers(successor)
+                .build();
+        call(survivor, service -> service.changeKeySet(ADMIN, grown));
+        simulation.runFor(ofSeconds(15));
+        Runnable restart = survivor.beginOutage(SimulatedMachine::crash);
+        simulation.runFor(ofSeconds(5));
+        KeySet next = grown.toBuilder()
+                .setEpoch(2)
+                .removeMembers(participant.getReplicas().indexOf(pair.getLast()))
+                .build();
+        call(pair.getFirst(), service -> service.changeKeySet(ADMIN, next));
+        simulation.runFor(ofSeconds(15));
+        SimulatedStorage.Snapshot backup = takeSnapshot(pair.getFirst());
+        participant.setKeySet(next);
+        added.decommission();
+        losePair();
+        if (!hasSurvivorsLog) {
+            survivor.getMachine().getStorage().erase();
+        }
+        restart.run();
+        restorePair();
+        SimulatedReplica holder = restored.stream()
+                .filter(replica -> replica.getId().equals(pair.getFirst().getId()))
+                .findFirst()
+                .orElseThrow();
+        restoreBackup(holder, backup);
+
+        await(recoverSite(holder));
+
+        assertThatPledgesClear();
+        assertThat(holder.getStatus().getVoterIdsList())
+                .containsExactlyInAnyOrder(survivor.getId(), holder.getId(), successor.getId());
+    }
+
+    /** Passes while a recovery needs the answer of every peer, and the organization cannot retire one without a majority. */
+    @Test
+    @Tag("known-issue")
+    void refusesBesideAPeerThatIsLostToo() {
+        losePair();
+        home.getReplicas().forEach(SimulatedReplica::decommission);
+        restorePair();
+
+        assertRefusal(survivor, "org-1 did not confirm what it has received");
+    }
+
+    /** Passes while a declaration takes a peer's silence for its consent. */
+    @Test
+    @Tag("known-issue")
+    void forksIfEmptyDisksAreDeclaredWhileThePeerWithALaterBlockIsSilent() {
+        sendPledgeWithoutSurvivor();
+        losePair();
+        restorePair();
+        network.isolate(home.getMachines());
+
+        assertThatThrownBy(() -> {
+                    restored.forEach(replica -> {
+                        var _ = declare(replica, createRequest());
+                    });
+                    simulation.runFor(ofSeconds(60));
+                })
+                .hasStackTraceContaining("was certified with two different headers");
+    }
+
+    /** Passes while a backup holds no state. */
+    @Test
+    @Tag("known-issue")
+    void executesARestoredBackupFromItsFirstBlockBeforeItRecoversTheSite() {
+        sendPledgeWithoutSurvivor();
+        SimulatedReplica holder = restorePairWithBackup();
+        Runnable restart = holder.beginOutage(SimulatedMachine::crash);
+        holder.getMachine().getStorage().eraseStateStore();
+        restart.run();
+        simulation.runUntil("a block is executed", () -> holder.getHistory().getChainState() != null, ofSeconds(30));
+        holder.getMachine().stallThreads("prepare"::equals, ofSeconds(60));
+        simulation.runFor(ofSeconds(5));
+
+        assertThatThrownBy(() -> await(recoverSite(holder))).hasMessageContaining("still executing its archive");
+    }
+
     @Test
     void refusesALogWhoseUncommittedBlocksMayContradictARestoredBackup() {
         appendUncommittedBlocksAtSurvivor();
