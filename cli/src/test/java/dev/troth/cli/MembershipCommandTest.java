@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
+import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.node.deployment.PortRange;
 import dev.troth.node.deployment.ReplicaDirectory;
 import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.Member;
+import dev.troth.proto.NodeConfig;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,6 +71,53 @@ class MembershipCommandTest {
 
         assertThat(result.err()).contains("that it has retired");
         assertThat(result.exitStatus()).isNotZero();
+    }
+
+    @Test
+    void refusesANewReplicaThatReusesAMembersId(@TempDir Path trash) throws IOException {
+        ReplicaDirectory directory = getDirectory(3);
+        String address = directory.readMember().getUrl().replace("https://", "");
+        commands.succeed("replica rotate-key " + directory.path() + TIMEOUT);
+        directory.writeMemberKey(getDirectory(0).readMember().getPublicKey());
+        // The directory has the member's key, although its member.json is outdated.
+        commands.succeed("replica add " + directory.path() + TIMEOUT);
+        cluster.stop(List.of(cluster.getReplicas().get(3)));
+        Files.move(directory.path(), trash.resolve("replica-4"));
+        CommandRunner.Result created =
+                CommandRunner.runExactly("replica create " + directory.path() + " --address " + address);
+        assertThat(created.exitStatus()).as("%s", created).isZero();
+
+        CommandRunner.Result result = commands.run("replica add " + directory.path() + TIMEOUT);
+
+        assertThat(result.err()).contains("replica=replica-4 is already a member", "needs a new id");
+        assertThat(result.exitStatus()).isNotZero();
+    }
+
+    /** The first replica, which a client asks first, is cut off from its group while it runs. */
+    @Test
+    void rejectsAnOutdatedKeyBackupWhileAReplicaIsCutOff(@TempDir Path files) throws IOException {
+        Path passphrase = Files.writeString(files.resolve("passphrase"), "a passphrase of over 20 characters");
+        String arguments = files.resolve("keys") + " --passphrase-file " + passphrase;
+        CommandRunner.runExactly("backup create-keys " + getDirectory(1).path() + " " + arguments);
+        assertThat(commands.succeed("backup verify-keys " + arguments + TIMEOUT))
+                .contains("key epoch 0");
+        try (PortRange ports = PortRange.reserve(2)) {
+            cluster.stop(cluster.getReplicas().subList(0, 1));
+            NodeConfig config = getDirectory(0).readConfig();
+            ConfigFiles.writePublic(
+                    getDirectory(0).getConfigFile(),
+                    config.toBuilder().setPeerListenAddress("127.0.0.1:" + ports.getBasePort()));
+            int peerPort = URI.create("tcp://" + config.getPeerListenAddress()).getPort();
+            try (var _ = new PortForwarder(peerPort, ports.getBasePort())) {
+                cluster.start();
+            }
+            commands.succeed("replica rotate-key " + getDirectory(1).path() + TIMEOUT);
+
+            CommandRunner.Result result = commands.run("backup verify-keys " + arguments + TIMEOUT);
+
+            assertThat(result.err()).contains("lacks the signing key of key epoch 1");
+            assertThat(result.exitStatus()).isNotZero();
+        }
     }
 
     /** A member votes until the replica that was added before its removal has caught up. */

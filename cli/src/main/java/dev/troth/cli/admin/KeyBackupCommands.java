@@ -87,7 +87,7 @@ final class KeyBackupCommands {
 
         @Override
         protected int execute(TrothClient client) {
-            KeySet keySet = await(client.getStatus()).getKeySet();
+            KeySet keySet = fetchCurrentKeySet(client);
             KeyBackup.requireCurrentKeys(readContent(), keySet, connection.readFederation(), Instant.now());
             print(
                     keySet,
@@ -95,6 +95,14 @@ final class KeyBackupCommands {
                             "%s can restore %s in key epoch %d%n",
                             file, KeyBackup.getOwnerId(readContent()), keySet.getEpoch()));
             return ExitStatus.SUCCESS;
+        }
+
+        /** A status needs no majority, and can be of any age. A read does, so the replica that answers it is current. */
+        private KeySet fetchCurrentKeySet(TrothClient client) {
+            await(client.getFederation());
+            try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
+                return group.fetchView().keySet();
+            }
         }
 
         private KeyBackupContent readContent() {

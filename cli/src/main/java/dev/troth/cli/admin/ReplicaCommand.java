@@ -149,6 +149,11 @@ public final class ReplicaCommand {
                             .setPublicKey(added.getPublicKey())
                             .build()
                             .equals(added));
+            if (isMember
+                    && !getDirectory().hasKey(current.getMember(added.getId()).getPublicKey())) {
+                throw InputErrors.create("replica=" + added.getId() + " is already a member, with a key that " + path
+                        + " lacks; a new replica needs a new id, and --replaces " + added.getId());
+            }
             if (replaced != null) {
                 String replacedId = resolveOwnName(replaced);
                 if (replacedId.equals(added.getId())) {

@@ -105,17 +105,24 @@ public record ReplicaDirectory(Path path) {
 
     /** Throws if this directory has private keys, and none is that of member.json. A copy for the admin may have none. */
     public void requireMemberKey() {
-        List<SigningKey> keys = Files.isReadable(getSigningKeyPath())
-                ? new SigningKeyDirectory(getSigningKeyPath()).readKeys()
-                : List.of();
-        if (!keys.isEmpty()
-                && keys.stream()
-                        .map(SigningKey::getPublicKey)
-                        .noneMatch(readMember().getPublicKey()::equals)) {
+        List<ByteString> keys = listPublicKeys();
+        if (!keys.isEmpty() && !keys.contains(readMember().getPublicKey())) {
             throw new DeploymentException(
                     "the public_key in " + getMemberFile() + " is not that of a key in " + getSigningKeyPath()
                             + ", so this replica could not sign; create a new one with `troth replica create`");
         }
+    }
+
+    /** Returns whether member.json names {@code publicKey}, or this directory has its private key. */
+    public boolean hasKey(ByteString publicKey) {
+        return readMember().getPublicKey().equals(publicKey) || listPublicKeys().contains(publicKey);
+    }
+
+    private List<ByteString> listPublicKeys() {
+        return Files.isReadable(getSigningKeyPath())
+                ? new SigningKeyDirectory(getSigningKeyPath())
+                        .readKeys().stream().map(SigningKey::getPublicKey).toList()
+                : List.of();
     }
 
     /** Records the key with which this replica joins if it is ever added again. */
