@@ -33,3 +33,6 @@ With real processes at 160 MB, 260,000 tokens of 15 s were all accepted, and the
 Charging the admin's one token made `SmallHeapTest` refuse its first round, so the first MiB counts as part of an idle replica's heap.
 
 **Cost** (argued). One more row for each token. A few reads of the store for each registration, and one for a caller that is not cached.
+
+**A regression of the first version.** The cache kept no misses, so every command of a caller without a row read the store: 1,004 reads in `LargeRowTest.executesRepeatsOfOpenRoundWithOneReadOfEachRow`.
+It now keeps misses too. That test expects 5 reads in place of 4, because the token's row is no longer resident from the start.

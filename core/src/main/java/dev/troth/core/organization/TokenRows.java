@@ -8,6 +8,7 @@ import dev.troth.proto.TokenRow;
 import dev.troth.proto.TokenSecretRow;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,7 +27,7 @@ final class TokenRows {
     private final SequencedMap<String, TokenRow> unstoredRows = new LinkedHashMap<>();
 
     private final Set<ByteString> unstoredHashes = new HashSet<>();
-    /** By name, the least recently used first. */
+    /** By name, the least recently used first. An empty row stands for a name that has no token. */
     private final SequencedMap<String, TokenRow> cachedRows = new LinkedHashMap<>();
     /** Of the tokens that were registered before rules version 5, and so have no {@link TokenSecretRow}. */
     private final HashPrefixSet unindexedHashes = new HashPrefixSet();
@@ -48,15 +49,14 @@ final class TokenRows {
         }
         row = cachedRows.get(name);
         if (row == null) {
-            row = Table.TOKEN.findRow(store, TokenRow.parser(), name);
+            row = Objects.requireNonNullElse(
+                    Table.TOKEN.findRow(store, TokenRow.parser(), name), TokenRow.getDefaultInstance());
         }
-        if (row != null) {
-            cachedRows.putLast(name, row);
-            if (cachedRows.size() > MAX_CACHED_COUNT) {
-                cachedRows.pollFirstEntry();
-            }
+        cachedRows.putLast(name, row);
+        if (cachedRows.size() > MAX_CACHED_COUNT) {
+            cachedRows.pollFirstEntry();
         }
-        return row;
+        return row.hasRegistration() ? row : null;
     }
 
     /** Scans all tokens if one that has no {@link TokenSecretRow} may have the secret. */

@@ -178,7 +178,9 @@ class LargeRowTest extends Scenario {
         readKeyCount = 0;
 
         assertThat(machine.execute(input).results().getFirst()).hasOnlyElementsOfType(CommandResult.OfRound.class);
-        assertThat(readKeyCount).isEqualTo(4);
+        assertThat(readKeyCount)
+                .as("two for each round, and the caller's token")
+                .isEqualTo(5);
     }
 
     @Test
