@@ -254,11 +254,20 @@ class Simulation(Device):
         return self.text
 
     def write_file(self, text):
+        self.require_writable()
         if "disk full" in self.flags:
             raise OSError("no space left on device")
         self.text = text
 
+    def require_writable(self):
+        if "disk read_only" in self.flags:
+            raise OSError("read-only file system")
+
+    def run_in_background(self, task):
+        task()
+
     def delete_file(self):
+        self.require_writable()
         self.apply_command("file", "lost")
 
     def on_start(self, effect):

@@ -223,12 +223,14 @@ class EffectReader:
             return
         pledge = self._fetch_pledge(entry)
         if pledge is not None:
+            # An outdated file hides a claim that an earlier run made and delivered.
+            is_own_unused_claim = entry.is_verified and pledge.get("instance") == self._instance
             if "effect_response" not in pledge:
                 self._send_decline(entry, "the window ended before the agent saw the effect")
             elif (
                 entry.phase is Phase.MISSED
                 and pledge["effect_response"] == "ACKNOWLEDGED"
-                and pledge.get("instance", "") in ("", self._instance)
+                and (not pledge.get("instance") or is_own_unused_claim)
             ):
                 self._send_decline(entry, "the window ended before an instance had claimed the effect")
         self._schedule.remove_entry(entry)

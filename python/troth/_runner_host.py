@@ -1,7 +1,9 @@
 """The clocks and the cursor file of an `EffectRunner`."""
 
 import os
+import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +20,9 @@ class RunnerHost:
 
     def sleep(self, millis: int) -> None:
         time.sleep(millis / 1000)
+
+    def run_in_background(self, task: Callable[[], None]) -> None:
+        threading.Thread(target=task, name="troth-schedule-writer", daemon=True).start()
 
     def read_file(self) -> str:
         return self._cursor_file.read_text("utf-8", "replace") if self._cursor_file.exists() else ""

@@ -65,12 +65,17 @@ class EffectSchedule:
             if is_unreachable and not self._is_resumed and not self._state.instance:
                 live_ids = {entry.id for entry in self._list_live_entries()}
                 self._is_resumed = self.invoke_callback(self._device.on_resume, live_ids)
+            warned_count = len(self._state.warned_ids)
             for entry in self._list_live_entries():
                 if is_unreachable and not entry.is_warned:
                     entry.is_warned = True
+                    self._state.warned_ids.add(entry.id)
                     self.invoke_callback(self._device.on_warning, self._create_warning(entry, is_unreachable=True))
                 if self._is_start_due(entry, monotonic_millis):
                     self._start_effect(entry, monotonic_millis)
+            # The reader may be blocked in a request, and no timer may wait for the disk.
+            if len(self._state.warned_ids) > warned_count:
+                self._host.run_in_background(self._save_state_unless_closed)
             now_millis = self._host.get_wall_millis()
             delays = [
                 (entry.start_millis if entry.start_millis > now_millis else entry.end_millis) - now_millis
@@ -115,7 +120,9 @@ class EffectSchedule:
         for entry in self._list_live_entries():
             if entry.end_millis <= now_millis:
                 phase = Phase.MISSED if entry.phase is Phase.UNCLAIMED else Phase.ENDED
-                self._state.entries[entry.id] = Entry(entry.effect, phase, entry.end_millis)
+                self._state.entries[entry.id] = Entry(
+                    entry.effect, phase, entry.end_millis, is_verified=entry.is_verified
+                )
                 self._state.stop_ids.add(entry.id)
         for effect_id in sorted(self._state.stop_ids):
             if self.invoke_callback(self._device.on_stop, effect_id):
@@ -177,8 +184,7 @@ class EffectSchedule:
                 self._apply_notice(notice)
             for warning in warnings:
                 self._state.warnings[warning["effect_id"]] = warning
-                if warning["effect_id"] in entries:
-                    entries[warning["effect_id"]].is_warned = False
+                self._state.warned_ids.discard(warning["effect_id"])
             for effect_id, warning in list(self._state.warnings.items()):
                 if "stand_down_at" in warning and effect_id in entries and entries[effect_id].is_live:
                     stand_down_millis = parse_millis(warning["stand_down_at"])
@@ -188,8 +194,9 @@ class EffectSchedule:
             self._last_page_millis = self._host.get_monotonic_millis()
             self._reader_failure = None
             self._apply_edits()
-            warned_entries = [entry for entry in self._list_live_entries() if entry.is_warned]
-            for entry in warned_entries:
+            warned_entries = [entry for entry in self._list_live_entries() if entry.id in self._state.warned_ids]
+            self._state.warned_ids.clear()
+            for entry in self._list_live_entries():
                 entry.is_warned = False
             return [self._create_warning(entry, is_unreachable=False) for entry in warned_entries]
 
@@ -277,6 +284,10 @@ class EffectSchedule:
         with self._file_lock:
             self.require_open()
             self._write_state()
+
+    def _save_state_unless_closed(self) -> None:
+        with suppress(RunEnded):
+            self.save_state()
 
     def close(self) -> None:
         """No callback, request or write begins after this returns."""

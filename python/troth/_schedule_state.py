@@ -57,6 +57,8 @@ class ScheduleState:
     entries: dict[str, Entry] = field(default_factory=dict)
     # The effects for which `on_stop` has yet to return.
     stop_ids: set[str] = field(default_factory=set)
+    # The effects whose last warning is the runner's own, from this run or an earlier one.
+    warned_ids: set[str] = field(default_factory=set)
     # The feed's last warning of each effect.
     warnings: dict[str, EffectWarning] = field(default_factory=dict)
 
@@ -66,6 +68,7 @@ class ScheduleState:
             fields = f"{entry.phase.name} {entry.end_millis} instance={self.instance} reason={quote_plus(entry.reason)}"
             lines.append(f"effect {fields} {json.dumps(entry.effect)}")
         lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]
+        lines += [f"warned {effect_id}" for effect_id in sorted(self.warned_ids)]
         lines += [f"warning {json.dumps(warning)}" for warning in self.warnings.values()]
         return "\n".join(lines)
 
@@ -94,6 +97,8 @@ class ScheduleState:
             self.entries[entry.id] = entry
         elif line.startswith("stop "):
             self.stop_ids.add(line.removeprefix("stop "))
+        elif line.startswith("warned "):
+            self.warned_ids.add(line.removeprefix("warned "))
         else:
             warning = json.loads(line.removeprefix("warning "))
             parse_millis(warning["window"]["end"])

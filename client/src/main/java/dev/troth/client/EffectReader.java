@@ -324,11 +324,13 @@ final class EffectReader {
         }
         Pledge pledge = fetchPledge(entry);
         if (pledge != null) {
+            // An outdated file hides a claim that an earlier run made and delivered.
+            boolean isOwnUnusedClaim = entry.isVerified && pledge.getInstance().equals(instance);
             if (pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED) {
                 sendDecline(entry, "the window ended before the agent saw the effect");
             } else if (entry.phase == Phase.MISSED
                     && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED
-                    && !isClaimedElsewhere(pledge)) {
+                    && (pledge.getInstance().isEmpty() || isOwnUnusedClaim)) {
                 sendDecline(entry, "the window ended before an instance had claimed the effect");
             }
         }

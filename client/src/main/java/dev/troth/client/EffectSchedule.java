@@ -85,14 +85,20 @@ final class EffectSchedule {
                     device::onResume,
                     listLiveEntries().stream().map(Entry::getId).collect(Collectors.toSet()));
         }
+        boolean hasNewWarning = false;
         for (Entry entry : listLiveEntries()) {
             if (isUnreachable && !entry.isWarned) {
                 entry.isWarned = true;
+                hasNewWarning |= state.warnedIds.add(entry.getId());
                 invokeCallback(device::onWarning, createWarning(entry, /* isUnreachable= */ true));
             }
             if (isStartDue(entry, monotonicMillis)) {
                 startEffect(entry, monotonicMillis);
             }
+        }
+        // The reader may be blocked in a request, and no timer may wait for the disk.
+        if (hasNewWarning) {
+            host.runInBackground(this::saveStateUnlessClosed);
         }
         long nowMillis = host.getWallMillis();
         long delayMillis = TIMER_INTERVAL_MILLIS;
@@ -148,7 +154,9 @@ final class EffectSchedule {
         for (Entry entry : listLiveEntries()) {
             if (entry.endMillis <= nowMillis) {
                 Phase phase = entry.phase == Phase.UNCLAIMED ? Phase.MISSED : Phase.ENDED;
-                stopAndReplace(new Entry(entry.effect, phase, entry.endMillis, ""));
+                var endedEntry = new Entry(entry.effect, phase, entry.endMillis, "");
+                endedEntry.isVerified = entry.isVerified;
+                stopAndReplace(endedEntry);
             }
         }
         state.stopIds.removeIf(effectId -> invokeCallback(device::onStop, effectId));
@@ -216,10 +224,7 @@ final class EffectSchedule {
         page.getNoticesList().forEach(this::applyNotice);
         for (EffectWarning warning : page.getWarningsList()) {
             state.warnings.put(warning.getEffectId(), warning);
-            Entry entry = state.entries.get(warning.getEffectId());
-            if (entry != null) {
-                entry.isWarned = false;
-            }
+            state.warnedIds.remove(warning.getEffectId());
         }
         for (Entry entry : listLiveEntries()) {
             EffectWarning warning = state.warnings.get(entry.getId());
@@ -236,11 +241,12 @@ final class EffectSchedule {
         applyEdits();
         List<EffectWarning> restoredWarnings = new ArrayList<>();
         for (Entry entry : listLiveEntries()) {
-            if (entry.isWarned) {
-                entry.isWarned = false;
+            entry.isWarned = false;
+            if (state.warnedIds.contains(entry.getId())) {
                 restoredWarnings.add(createWarning(entry, /* isUnreachable= */ false));
             }
         }
+        state.warnedIds.clear();
         return restoredWarnings;
     }
 
@@ -348,6 +354,14 @@ final class EffectSchedule {
         synchronized (fileLock) {
             requireOpen();
             writeState();
+        }
+    }
+
+    private void saveStateUnlessClosed() {
+        synchronized (fileLock) {
+            if (!isClosed) {
+                writeState();
+            }
         }
     }
 

@@ -34,6 +34,10 @@ class RunnerHost {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
     }
 
+    void runInBackground(Runnable task) {
+        Thread.ofPlatform().daemon().name("troth-schedule-writer").start(task);
+    }
+
     String readFile() throws IOException {
         return Files.exists(cursorFile) ? new String(Files.readAllBytes(cursorFile), UTF_8) : "";
     }

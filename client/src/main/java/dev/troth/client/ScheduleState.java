@@ -87,6 +87,8 @@ final class ScheduleState {
     final Map<String, Entry> entries = new LinkedHashMap<>();
     /** The effects for which {@code onStop} has yet to return. */
     final Set<String> stopIds = new TreeSet<>();
+    /** The effects whose last warning is the runner's own, from this run or an earlier one. */
+    final Set<String> warnedIds = new TreeSet<>();
     /** The feed's last warning of each effect. */
     final Map<String, EffectWarning> warnings = new LinkedHashMap<>();
 
@@ -103,6 +105,7 @@ final class ScheduleState {
                     + URLEncoder.encode(entry.reason, UTF_8) + " " + Json.print(entry.effect));
         }
         stopIds.forEach(effectId -> lines.add("stop " + effectId));
+        warnedIds.forEach(effectId -> lines.add("warned " + effectId));
         warnings.values().forEach(warning -> lines.add("warning " + Json.print(warning)));
         return lines.toString();
     }
@@ -149,6 +152,8 @@ final class ScheduleState {
             entries.put(entry.getId(), entry);
         } else if (line.startsWith("stop ")) {
             stopIds.add(line.substring("stop ".length()));
+        } else if (line.startsWith("warned ")) {
+            warnedIds.add(line.substring("warned ".length()));
         } else {
             byte[] json = line.replaceFirst("^warning ", "").getBytes(UTF_8);
             EffectWarning warning = Json.parse(json, EffectWarning.newBuilder()).build();

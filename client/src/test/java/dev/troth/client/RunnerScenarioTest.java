@@ -11,6 +11,8 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -61,5 +63,24 @@ class RunnerScenarioTest {
                         .isSubsetOf(baseline.declinedIds);
             }
         }
+    }
+
+    /** The expected last warning is TARGET_AT_RISK, which a file of release 0.4.0 does not store. */
+    @Test
+    @Tag("known-issue")
+    void clearsAWarningThatPrecedesTheCursorOfRelease040() {
+        List<String> lines = List.of(
+                "1 issue first 100 150",
+                "2 warn first",
+                "10 kill",
+                "10 file cursor",
+                "11 start",
+                "20 link down",
+                "60 link up");
+
+        assertThat(new RunnerSimulation(lines, "", -1).runScenario().trace)
+                .filteredOn(event -> event.contains(" warning "))
+                .last()
+                .isEqualTo("60 warning first CLEARED");
     }
 }

@@ -347,14 +347,27 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
 
     @Override
     void writeFile(String newText) throws IOException {
+        requireWritable();
         if (flags.contains("disk full")) {
             throw new IOException("no space left on device");
         }
         text = newText;
     }
 
+    private void requireWritable() throws IOException {
+        if (flags.contains("disk read_only")) {
+            throw new IOException("read-only file system");
+        }
+    }
+
     @Override
-    void deleteFile() {
+    void runInBackground(Runnable task) {
+        task.run();
+    }
+
+    @Override
+    void deleteFile() throws IOException {
+        requireWritable();
         applyCommand("file lost");
     }
 

@@ -1,0 +1,10 @@
+# A pair's runner declined an effect that it had delivered
+
+A model that tested the stored schedule found this by reading, and showed it in Java and Python, on replicas of 0.4.0 and 0.5.0, by putting back the cursor file from before the claim.
+A file system that is remounted read-only has the same result, because the runner can then neither write nor delete the file.
+
+- **Symptom.** The runner claimed and delivered the whole window. At its next start it declined the effect, which is final, with "the window ended before an instance had claimed the effect".
+- **Cause.** The file still said `UNCLAIMED`, so the entry became `MISSED`. A claim under the runner's own name counted as one whose response was lost, and so as undelivered.
+- **Fix.** The runner's own claim counts as undelivered only if the same run had seen the effect unclaimed. An effect with no claim is declined as before.
+- **Test.** The scenario `pair-with-outdated-file`, in both languages.
+- **Cost.** If a claim's response is lost, the link stays down until the window ends, and the runner also restarts, the undelivered effect stays acknowledged. That equals a claimant that has died.
