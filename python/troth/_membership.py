@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from typing import Any
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 from ._ed25519 import is_valid_signature
@@ -87,7 +87,8 @@ class MembershipGuard:
         with closing(self._create_connection(address, timeout)) as connection:
             connection.connect()
             replica_id = _read_replica_id(connection.sock, self._history.organization_id)
-            connection.sock.settimeout(min(timeout, connection.sock.gettimeout() + _SERVER_WAIT_SECONDS))
+            connect_timeout = cast(float, connection.sock.gettimeout())
+            connection.sock.settimeout(min(timeout, connect_timeout + _SERVER_WAIT_SECONDS))
             connection.request("GET", f"/v1/membership?nonce={tally.nonce}&known_epoch={self._history.key_set.epoch}")
             response = connection.getresponse()
             body = response.read(_MAX_RESPONSE_BYTES)

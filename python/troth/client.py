@@ -117,7 +117,7 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the status of one replica, and the token's `caller`."""
-        return self._send_request(Request("GET", _build_target("status"), "caller"))
+        return cast(dict[str, Any], self._send_request(Request("GET", _build_target("status"), "caller")))
 
     def delete_resource(self, name: str, if_version: int) -> Resource:
         """Deletes a resource that has `if_version`. Raises CAPACITY_IN_USE while it is pledged or committed."""
