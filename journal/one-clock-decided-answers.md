@@ -9,8 +9,8 @@ A model that read the code found that token expiry and `clock_time` fell back to
 Block time alone stands still in an idle organization. `clock_time` and the overdue metrics are absent while the time is unknown.
 
 Refusing every token with an expiry while the time is unknown would also refuse the declaration that ends a replica's wait, and hide its `wait_reason`. So
-authentication refuses only what the last block proves expired. A command's block checks the expiry again, and a read or a stream needs the time. A declaration at a
-replica without the group's time therefore accepts a token that expired after its last block. It needs the replica's signing key too, as for a revoked token.
+authentication refuses only what the last block proves expired. A command's block checks the expiry again, and a read or a stream needs the time. A declaration takes
+effect without a block, so it [also checks the replica's own clock](expired-token-declares-disk.md) while the group's is unknown.
 
 **Test.** `ReplicaClockAnswerTest`.
 

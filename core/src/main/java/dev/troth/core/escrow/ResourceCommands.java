@@ -123,6 +123,16 @@ final class ResourceCommands {
                 .build();
     }
 
+    long estimatePutWork(Caller caller, String resourceId, ResourceTerms terms, Rules rules) {
+        ResourceActor resource = resources.find(resourceId);
+        if (resource == null) {
+            return 0;
+        }
+        Holdings holdings = resource.getHoldings();
+        return Admission.estimateTermsWork(
+                holdings, resolveLimits(holdings.getLimits(), terms, keepsCeiling(caller, rules)));
+    }
+
     private static boolean keepsCeiling(Caller caller, Rules rules) {
         return caller.getRole() != ROLE_ADMIN && rules.has(Feature.RESOURCE_CEILING);
     }

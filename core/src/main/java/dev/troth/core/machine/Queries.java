@@ -59,6 +59,16 @@ final class Queries implements StateQueries {
     }
 
     @Override
+    public long estimatePutWork(Caller caller, PutResourceRequest request) {
+        Actors actors = machine.getActors();
+        return actors.escrow.estimatePutWork(
+                caller,
+                Identifiers.join(actors.organizationId, request.getName()),
+                request.getTerms(),
+                machine.getRules());
+    }
+
+    @Override
     public @Nullable ApiError checkPutResource(Caller caller, PutResourceRequest request, long clockMillis) {
         Actors actors = machine.getActors();
         return actors.escrow.checkPutResource(

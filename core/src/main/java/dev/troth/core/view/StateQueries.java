@@ -28,6 +28,9 @@ public interface StateQueries {
     /** Returns the memory that a valid put would add, and what the limit on resources leaves. */
     CheckResourceResponse estimatePutResource(Caller caller, PutResourceRequest request);
 
+    /** Returns the work of {@link #checkPutResource} that depends on the resource's state. A unit is about a microsecond. */
+    long estimatePutWork(Caller caller, PutResourceRequest request);
+
     /** Returns whether a valid command could add a pledge, a round or a resource, or enlarge a resource. */
     boolean mayAddMemory(Command command);
 

@@ -72,9 +72,13 @@ final class AccessControl {
      * For disk declarations only. A replica with an empty or old disk lacks the newer tokens, and cannot catch up while it waits for
      * the declaration. It asks the other replicas for those.
      */
-    CompletableFuture<Caller> authenticateDeclaration(String secret) {
+    CompletableFuture<Caller> authenticateDeclaration(String secret, long wallMillis) {
         ByteString hash = TokenTable.hashSecret(secret);
-        if (tokens.find(hash) != null || replica.isCaughtUp()) {
+        Token known = tokens.find(hash);
+        if (known != null) {
+            return Futures.call(() -> CompletableFuture.completedFuture(toDeclarationCaller(known, wallMillis)));
+        }
+        if (replica.isCaughtUp()) {
             return authenticate(secret);
         }
         return Futures.call(() -> admission.run(
@@ -82,10 +86,25 @@ final class AccessControl {
                 RequestCosts.REQUEST_COST,
                 ApiMemory.COMMAND_RESERVE_BYTES,
                 () -> replica.findRemoteToken(hash)
-                        .thenApply(token -> toCaller(token.orElseThrow(() -> ApiErrors.createException(
-                                ErrorCode.ERROR_CODE_UNAVAILABLE,
-                                "the bearer token is unknown to this replica and to those that it reaches, so nothing was declared;"
-                                        + " start another replica, or use an admin token that one of them has"))))));
+                        .thenApply(token -> toDeclarationCaller(
+                                token.orElseThrow(
+                                        () -> ApiErrors.createException(
+                                                ErrorCode.ERROR_CODE_UNAVAILABLE,
+                                                "the bearer token is unknown to this replica and to those that it reaches, so nothing was declared;"
+                                                        + " start another replica, or use an admin token that one of them has")),
+                                wallMillis))));
+    }
+
+    /** A declaration takes effect without a block, and without a majority this replica's clock is the only one. */
+    private Caller toDeclarationCaller(Token token, long wallMillis) {
+        Caller caller = toCaller(token);
+        if (!time.isKnown() && Tokens.isExpired(token.getExpiresAtMillis(), wallMillis)) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAUTHENTICATED,
+                    "token " + token.getName() + " has expired by this replica's clock, and the majority's time is"
+                            + " unknown; use another admin token, such as one without expires_at");
+        }
+        return caller;
     }
 
     <T> CompletableFuture<T> runCommand(

@@ -221,6 +221,10 @@ final class Administration {
                 .thenApply(result -> ((CommandResult.OfRetirement) result).retirement());
     }
 
+    CompletableFuture<Caller> authenticateDeclaration(String secret) {
+        return access.authenticateDeclaration(secret, environment.getWallMillis());
+    }
+
     CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {
         return access.runCommand(caller, Permission.ADMINISTER, REQUEST_COST, () -> {
             String reason = request.getReason();

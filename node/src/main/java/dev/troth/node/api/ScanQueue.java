@@ -5,8 +5,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Admits one query at a time of those that visit every live round. The fold's queue is first in, first out, so a burst of
- * them would delay all other reads. Tokens take turns. Thread-safe.
+ * Admits one query at a time of those that visit every live round, or many of a resource's windows. The fold's queue is
+ * first in, first out, so a burst of them would delay all other reads. Tokens take turns. Thread-safe.
  */
 final class ScanQueue {
     private final Executor executor;

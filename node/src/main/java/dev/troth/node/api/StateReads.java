@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads of resources, pledges and lists of rounds, filtered to what the caller may see. */
 final class StateReads {
+    /** In microseconds. A longer check of a resource waits in the {@link ScanQueue}. */
+    private static final long MAX_UNQUEUED_CHECK_WORK = 500;
+
     private static final int MAX_UNDECIDED_ROUNDS_PER_READ = 1_000;
 
     /** A decided round costs up to three reads of the store. */
@@ -127,7 +130,7 @@ final class StateReads {
     }
 
     CompletableFuture<CheckResourceResponse> checkResource(
-            Caller caller, PutResourceRequest request, long freeHeapBytes) {
+            Caller caller, PutResourceRequest request, long freeHeapBytes, ScanQueue scans) {
         ApiError invalid = Validation.validateCommand(
                 Command.newBuilder().setPutResource(request).build(), replica.getOrganizationId());
         if (invalid != null) {
@@ -140,11 +143,16 @@ final class StateReads {
                 .build();
         long clockMillis = time.getLowerBoundMillis();
         record Check(@Nullable ApiError refusal, CheckResourceResponse estimate) {}
+        Function<StateQueries, Check> query = queries -> new Check(
+                queries.checkPutResource(caller, canonical, clockMillis),
+                queries.estimatePutResource(caller, canonical));
         return replica.read(
                         false,
-                        queries -> new Check(
-                                queries.checkPutResource(caller, canonical, clockMillis),
-                                queries.estimatePutResource(caller, canonical)))
+                        queries -> queries.estimatePutWork(caller, canonical) <= MAX_UNQUEUED_CHECK_WORK
+                                ? Optional.of(query.apply(queries))
+                                : Optional.<Check>empty())
+                .thenCompose(check -> check.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> scans.runScan(caller.getTokenName(), () -> replica.read(true, query))))
                 .thenApply(check -> {
                     if (check.refusal() != null) {
                         throw new ApiException(check.refusal());

@@ -265,7 +265,7 @@ public final class TrothService {
                 caller,
                 Permission.USE_RESOURCES,
                 costBytes,
-                () -> stateReads.checkResource(caller, request, heap.getFreeBytes()));
+                () -> stateReads.checkResource(caller, request, heap.getFreeBytes(), scans));
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
@@ -506,7 +506,7 @@ public final class TrothService {
 
     /** The result is valid for {@link #declareDiskIntact} only. */
     public CompletableFuture<Caller> authenticateDeclaration(String secret) {
-        return access.authenticateDeclaration(secret);
+        return administration.authenticateDeclaration(secret);
     }
 
     public CompletableFuture<ReplicaStatus> declareDiskIntact(Caller caller, DeclareDiskIntactRequest request) {

@@ -1,7 +1,9 @@
 package dev.troth.testkit.simulation.federation;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_UNAUTHENTICATED;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +16,9 @@ import dev.troth.proto.ListTokensRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Token;
+import dev.troth.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -58,6 +63,47 @@ class TokenRotationTest extends AgentScenario {
                         tuple("expired", true, true),
                         tuple("new", false, false),
                         tuple("revoked", false, true));
+    }
+
+    @Test
+    void expiredTokenDeclaresNoDiskWhileTheMajorityIsDown() {
+        long nowMillis = simulation.getWallMillis();
+        call(getReplica(0), createToken(ADMIN, "expired", "a", nowMillis + 120_000));
+        call(getReplica(0), createToken(ADMIN, "valid", "b", nowMillis + 3_600_000));
+        checkpointAndRestart();
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        simulation.runFor(Duration.ofMinutes(2));
+        restarts.getFirst().run();
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertRefused(
+                getReplica(0), service -> service.authenticateDeclaration(toSecret("a")), ERROR_CODE_UNAUTHENTICATED);
+        assertThat(call(getReplica(0), service -> service.authenticateDeclaration(toSecret("b")))
+                        .getTokenName())
+                .isEqualTo("valid");
+    }
+
+    @Test
+    void refusesAValidTokenBeyondTheLimitUntilAnotherHasEnded() {
+        participant.getMachines().forEach(machine -> machine.setMaxHeapBytes(8 << 20));
+        checkpointAndRestart();
+        long expiresAtMillis = simulation.getWallMillis() + 60_000;
+        call(getReplica(0), createToken(ADMIN, "expiring", "a", expiresAtMillis));
+        // An eighth of the heap holds 1,365 tokens, of which two exist.
+        for (int index = 2; index < 1_365; index++) {
+            call(getReplica(0), createToken(ADMIN, "token-" + index, index + "-", 0));
+        }
+
+        assertRefused(getReplica(0), createToken(ADMIN, "first", "b", 0), ERROR_CODE_OVERLOADED);
+        call(getReplica(0), createToken(ADMIN, "expiring", "a", expiresAtMillis));
+        revokeToken("token-2");
+        call(getReplica(0), createToken(ADMIN, "first", "b", 0));
+        assertRefused(getReplica(0), createToken(ADMIN, "second", "c", 0), ERROR_CODE_OVERLOADED);
+        simulation.runFor(Duration.ofSeconds(60));
+        call(getReplica(0), createToken(ADMIN, "second", "c", 0));
+        assertRefused(getReplica(0), createToken(ADMIN, "third", "d", 0), ERROR_CODE_OVERLOADED);
     }
 
     private void revokeToken(String name) {
