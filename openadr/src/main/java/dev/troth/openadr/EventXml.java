@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Encodes an event as an {@code oadrEvent}. */
 final class EventXml {
@@ -35,7 +36,7 @@ final class EventXml {
 
     private EventXml() {}
 
-    static XmlElement encodeEvent(Event event, VenProfile ven, Instant now) {
+    static XmlElement encodeEvent(Event event, List<String> warnings, VenProfile ven, Instant now) {
         boolean isActive = !event.cancelled() && !now.isBefore(event.getStart());
         List<XmlElement> signals = new ArrayList<>();
         signals.add(encodeSignal(event, ven.signalName(), "delta", kw -> ven.sign() * kw)
@@ -51,7 +52,7 @@ final class EventXml {
                 "oadrEvent",
                 EI.createElement(
                         "eiEvent",
-                        encodeDescriptor(event, ven, isActive),
+                        encodeDescriptor(event, warnings, ven, isActive),
                         encodeActivePeriod(event),
                         EI.createElement("eiEventSignals").appendChildren(signals),
                         EI.createElement("eiTarget", EI.createElement("venID", ven.venId()))),
@@ -62,12 +63,13 @@ final class EventXml {
         return XCAL.createElement("duration", "PT" + duration.toSeconds() + "S");
     }
 
-    private static XmlElement encodeDescriptor(Event event, VenProfile ven, boolean isActive) {
+    private static XmlElement encodeDescriptor(Event event, List<String> warnings, VenProfile ven, boolean isActive) {
         String pendingStatus = event.cancelled() ? "cancelled" : "far";
-        String comment = event.effects().stream()
+        Stream<String> rounds = event.effects().stream()
                 .limit(MAX_COMMENTED_EFFECTS)
                 .map(effect -> "round=" + effect.roundId()
-                        + (effect.outcomeHeaderHash().isEmpty() ? "" : " header=" + effect.outcomeHeaderHash()))
+                        + (effect.outcomeHeaderHash().isEmpty() ? "" : " header=" + effect.outcomeHeaderHash()));
+        String comment = Stream.concat(rounds, warnings.stream().limit(MAX_COMMENTED_EFFECTS))
                 .collect(Collectors.joining("; "));
         return EI.createElement(
                 "eventDescriptor",

@@ -135,7 +135,8 @@ final class VenEndpoint {
         List<XmlElement> elements = new ArrayList<>();
         elements.add(PYLD.createElement("requestID", UUID.randomUUID().toString()));
         elements.add(EI.createElement("vtnID", settings.vtnId()));
-        events.forEach(event -> elements.add(EventXml.encodeEvent(event, ven, session.getTime())));
+        events.forEach(event ->
+                elements.add(EventXml.encodeEvent(event, session.formatWarnings(event), ven, session.getTime())));
         return elements;
     }
 

@@ -38,6 +38,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WarningReason;
 import dev.troth.proto.Window;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -246,26 +247,26 @@ class OpenAdrTest {
 
     @Test
     void keepsAndCancelsEventAfterTheResourceHasDroppedItsSubject() throws Exception {
-        putResource("dryer", "shed");
-        putResource("dryer-line", "shed");
+        putResource("washer", "shed");
+        putResource("washer-line", "shed");
         try (var _ = BlockTimeFreeze.begin(cluster)) {
-            openRound("dryer", System.currentTimeMillis() + 4_000, 0, 1);
-            await(admin.submitPledge(createPledge("dryer", "dryer-line", "dryer-line", 1)));
-            var dependent = createPledge("dryer", "dryer", "dryer", 1).toBuilder();
-            dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("dryer-line"));
+            openRound("washer", System.currentTimeMillis() + 4_000, 0, 1);
+            await(admin.submitPledge(createPledge("washer", "washer-line", "washer-line", 1)));
+            var dependent = createPledge("washer", "washer", "washer", 1).toBuilder();
+            dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("washer-line"));
             await(admin.submitPledge(dependent.build()));
         }
-        await(admin.awaitOutcome(toId("dryer")));
-        startServer("dryer", "");
-        ven.poll("dryer");
-        ven.answerEvent("dryer", toId("dryer"), 0, "optIn", 200);
-        await(admin.putResource(await(admin.prepareResourceUpdate("dryer", ResourceTerms.Builder::clearAgents))));
-        startServer("dryer", "");
-        assertThat(ven.poll("dryer").listTexts("eventStatus")).containsExactly("far");
+        await(admin.awaitOutcome(toId("washer")));
+        startServer("washer", "");
+        ven.poll("washer");
+        ven.answerEvent("washer", toId("washer"), 0, "optIn", 200);
+        await(admin.putResource(await(admin.prepareResourceUpdate("washer", ResourceTerms.Builder::clearAgents))));
+        startServer("washer", "");
+        assertThat(ven.poll("washer").listTexts("eventStatus")).containsExactly("far");
 
-        declineEffect("dryer-line");
+        declineEffect("washer-line");
 
-        assertThat(ven.poll("dryer").listTexts("eventStatus")).containsExactly("cancelled");
+        assertThat(ven.poll("washer").listTexts("eventStatus")).containsExactly("cancelled");
     }
 
     @Test
@@ -414,6 +415,38 @@ class OpenAdrTest {
 
         assertThat(ven.poll("warned").listTexts("eventStatus")).containsExactly("far");
         assertThat(getResponse("warned", "warned")).isEqualTo(EFFECT_RESPONSE_UNSPECIFIED);
+    }
+
+    @Test
+    void sendsAWarningInTheEventsComment() throws Exception {
+        putResource("mixer", "shed");
+        putResource("mixer-line", "shed");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            openRound("mixer", System.currentTimeMillis() + 1_000, 0, 1);
+            await(admin.submitPledge(createPledge("mixer", "mixer-line", "mixer-line", 1)));
+            var dependent = createPledge("mixer", "mixer", "mixer", 1).toBuilder();
+            dependent.getTermsBuilder().getConditionBuilder().setRequiresPledge(toId("mixer-line"));
+            await(admin.submitPledge(dependent.build()));
+        }
+        await(admin.awaitOutcome(toId("mixer")));
+        startServer("mixer", "");
+        ven.poll("mixer");
+        ven.answerEvent("mixer", toId("mixer"), 0, "optIn", 200);
+
+        var request = ListEffectsRequest.newBuilder().setResource(toId("mixer")).setWaitMillis(1_000);
+        Instant deadline = Instant.now().plus(TIMEOUT);
+        ListEffectsResponse page;
+        do {
+            assertThat(Instant.now()).as("the time without a warning").isBefore(deadline);
+            page = await(admin.listEffects(request.build()));
+            request.setAfter(page.getNextCursor());
+        } while (page.getWarningsList().stream()
+                .noneMatch(warning -> warning.getReason() == WarningReason.WARNING_REASON_CONDITION_AT_RISK));
+
+        Response distribution = ven.requestEvents("mixer");
+        assertThat(distribution.listTexts("eventStatus")).containsExactly("far");
+        assertThat(distribution.listTexts("vtnComment").getFirst())
+                .endsWith("; warning=CONDITION_AT_RISK effect=" + toId("mixer"));
     }
 
     @Test

@@ -24,6 +24,7 @@ import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
@@ -60,6 +61,8 @@ final class ClientEffectLog implements EffectLog {
     private final String resourceId;
     private final String product;
     private final EffectHistory effectHistory;
+    private final boolean includeWarnings;
+    private final EffectWarnings warnings = new EffectWarnings();
     private final Map<String, CertifiedEffect> effectsById = new LinkedHashMap<>();
     private final Map<String, EffectResponse> responsesById = new HashMap<>();
     /** The changes that the feed has shown. Under rules version 1 it has no declines. */
@@ -82,6 +85,11 @@ final class ClientEffectLog implements EffectLog {
     private volatile @Nullable Instant clockOrigin;
 
     ClientEffectLog(TrothClient client, String resourceId, String product) {
+        this(client, resourceId, product, /* includeWarnings= */ true);
+    }
+
+    private ClientEffectLog(TrothClient client, String resourceId, String product, boolean includeWarnings) {
+        this.includeWarnings = includeWarnings;
         this.product = product;
         this.client = client;
         this.resourceId = resourceId;
@@ -135,7 +143,7 @@ final class ClientEffectLog implements EffectLog {
         certifyEffects(List.copyOf(unverifiedEffectsById.values()));
         // Reading the feed again after a decline makes the snapshot a prefix of the log, which PastEvents can replay.
         do {
-            readFeed(expiryThreshold);
+            readFeed(now, expiryThreshold);
         } while (refreshResponses(now, declinesLostConditions));
         Set<Change> changes = listChanges();
         unorderedDeclinedIds = effectsById.values().stream()
@@ -215,7 +223,8 @@ final class ClientEffectLog implements EffectLog {
 
     @Override
     public EffectSnapshot readExtendedSnapshot(Instant now, Instant expiryThreshold) {
-        return new ClientEffectLog(client, resourceId, product).readSnapshot(now, expiryThreshold, true);
+        return new ClientEffectLog(client, resourceId, product, /* includeWarnings= */ false)
+                .readSnapshot(now, expiryThreshold, true);
     }
 
     @Override
@@ -289,13 +298,14 @@ final class ClientEffectLog implements EffectLog {
      * A page does not order its notices among its effects, unless it ends at its only effect. So a page that has both
      * effects and declines is read again in smaller parts.
      */
-    private void readFeed(Instant expiryThreshold) {
+    private void readFeed(Instant now, Instant expiryThreshold) {
         int limit = PAGE_SIZE;
         while (true) {
             ListEffectsResponse page = await(client.listEffects(ListEffectsRequest.newBuilder()
                     .setResource(resourceId)
                     .setAfter(cursor)
                     .setLimit(limit)
+                    .setIncludeWarnings(includeWarnings)
                     .build()));
             List<String> declinedIds = page.getNoticesList().stream()
                     .filter(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED)
@@ -309,6 +319,9 @@ final class ClientEffectLog implements EffectLog {
             }
             declinedIds.forEach(this::addDecline);
             addEffects(page.getEffectsList(), expiryThreshold);
+            page.getWarningsList().stream()
+                    .filter(warning -> effectsById.containsKey(warning.getEffectId()))
+                    .forEach(warning -> warnings.recordWarning(warning, now));
             cursor = page.getNextCursor();
             if (!page.getHasMore() && page.getEffectsCount() < limit) {
                 return;
@@ -485,7 +498,13 @@ final class ClientEffectLog implements EffectLog {
         return responsesById.get(effectId) == EffectResponse.EFFECT_RESPONSE_DECLINED;
     }
 
+    @Override
+    public @Nullable WarningReason findWarning(String effectId) {
+        return warnings.findReason(effectId);
+    }
+
     private void expireEffect(String effectId, Instant end) {
+        warnings.removeEffect(effectId);
         effectsById.remove(effectId);
         responsesById.remove(effectId);
         deferredIds.remove(effectId);

@@ -23,7 +23,9 @@ final class Confirmations {
         /** The event's id was cancelled or has ended before, and some VENs ignore such an id. */
         REUSED_ID(MAX_ATTEMPT_COUNT, ANSWER_TIMEOUT),
         /** The same holds only if the state file is old. By the file, the VEN runs the event. */
-        POSSIBLY_REUSED_ID(MAX_ATTEMPT_COUNT, SLOW_ANSWER_TIMEOUT);
+        POSSIBLY_REUSED_ID(MAX_ATTEMPT_COUNT, SLOW_ANSWER_TIMEOUT),
+        /** The effect was acknowledged in an event that is now cancelled. The request expires with the effect. */
+        MOVED_EFFECT(MAX_ATTEMPT_COUNT, SLOW_ANSWER_TIMEOUT);
 
         private final int attemptCount;
         private final Duration timeout;
@@ -122,6 +124,10 @@ final class Confirmations {
 
     /** Returns the effects to decline. It starts the timeout of each request that is new since the last call. */
     List<CertifiedEffect> listDueEffects(Instant now) {
+        requestsByEffectId
+                .values()
+                .removeIf(request -> request.cause == Cause.MOVED_EFFECT
+                        && !request.version.getEnd().isAfter(now));
         return requestsByEffectId.values().stream()
                 .filter(request -> request.isDue(now))
                 .map(request -> request.version.effects().getFirst())

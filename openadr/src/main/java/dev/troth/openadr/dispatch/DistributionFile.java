@@ -41,6 +41,8 @@ final class DistributionFile {
             Set.of(),
             Instant.EPOCH,
             List.of(),
+            Set.of(),
+            Set.of(),
             Set.of());
 
     /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
@@ -54,7 +56,9 @@ final class DistributionFile {
             Set<String> restoredIds,
             Instant eventsReadAt,
             List<Event> unconfirmedOptOuts,
-            Set<String> derivedIds) {
+            Set<String> derivedIds,
+            Set<String> unansweredIds,
+            Set<String> movedEffectIds) {
         Contents withFormat(SignalFormat otherFormat) {
             return new Contents(
                     events,
@@ -66,7 +70,9 @@ final class DistributionFile {
                     restoredIds,
                     eventsReadAt,
                     unconfirmedOptOuts,
-                    derivedIds);
+                    derivedIds,
+                    unansweredIds,
+                    movedEffectIds);
         }
     }
 
@@ -125,7 +131,9 @@ final class DistributionFile {
                         Set.copyOf(stored.getRestoredEventIdsList()),
                         Instant.ofEpochMilli(stored.getEventsReadAtMillis()),
                         decodeEvents(stored.getUnconfirmedOptOutsList()),
-                        Set.copyOf(stored.getDerivedEventIdsList()));
+                        Set.copyOf(stored.getDerivedEventIdsList()),
+                        Set.copyOf(stored.getUnansweredEventIdsList()),
+                        Set.copyOf(stored.getMovedEffectIdsList()));
             }
         } catch (ApiException e) {
             LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
@@ -151,6 +159,8 @@ final class DistributionFile {
                 .addAllRestoredEventIds(contents.restoredIds())
                 .setEventsReadAtMillis(contents.eventsReadAt().toEpochMilli())
                 .addAllDerivedEventIds(contents.derivedIds())
+                .addAllUnansweredEventIds(contents.unansweredIds())
+                .addAllMovedEffectIds(contents.movedEffectIds())
                 .setProduct(contents.format().product())
                 .setSignalSettings(contents.format().settings())
                 .addAllCertificateHashes(contents.format().certificateHashes());

@@ -2,11 +2,13 @@ package dev.troth.openadr.dispatch;
 
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.WarningReason;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One resource's effects in its organization's log. A method that cannot reach the log throws {@code ApiException}. */
 interface EffectLog {
@@ -47,6 +49,10 @@ interface EffectLog {
     boolean isAnswered(String effectId);
 
     boolean isDeclined(String effectId);
+
+    /** Returns the effect's warning as of the last snapshot, {@code CLEARED} after one, or null if it never had one. */
+    @Nullable
+    WarningReason findWarning(String effectId);
 
     /** Returns whether the effect was declined with {@link ResponseReasons#WITHHELD}, as of the last snapshot. */
     boolean isDeclinedUnsent(String effectId);

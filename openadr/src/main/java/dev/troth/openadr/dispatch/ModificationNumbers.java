@@ -83,11 +83,18 @@ final class ModificationNumbers {
 
     /** Some VENs answer each number only once, so only a new number recovers an answer that was lost. */
     Event numberRepeat(Event sent, boolean isAnswered, Instant now) {
-        Version version = versionsById.computeIfAbsent(
+        Instant repeatTime = getOrCreateVersion(sent, now).numberedAt().plus(VenSession.RESEND_INTERVAL);
+        return isAnswered || now.isBefore(repeatTime) ? sent : raiseRepeatNumber(sent, now);
+    }
+
+    private Version getOrCreateVersion(Event sent, Instant now) {
+        return versionsById.computeIfAbsent(
                 sent.id(), _ -> new Version(sent.modificationNumber(), Long.MAX_VALUE, now));
-        if (isAnswered || now.isBefore(version.numberedAt().plus(VenSession.RESEND_INTERVAL))) {
-            return sent;
-        }
+    }
+
+    /** An answer to any earlier number of the same content still counts. */
+    Event raiseRepeatNumber(Event sent, Instant now) {
+        Version version = getOrCreateVersion(sent, now);
         long number = computeTimeNumber(sent, now);
         versionsById.put(
                 sent.id(), new Version(version.firstNumber(), Math.min(version.firstRepeatNumber(), number), now));

@@ -3,6 +3,7 @@ package dev.troth.openadr.dispatch;
 import com.google.common.collect.Maps;
 import dev.troth.openadr.dispatch.Confirmations.Cause;
 import dev.troth.openadr.dispatch.EffectSnapshot.Position;
+import dev.troth.proto.WarningReason;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,13 @@ final class SentEvents {
     private final Set<String> derivedIds;
     /** The ids that were cancelled or have ended, and that the VEN has not answered as current ones since. */
     private final Map<String, Cause> reuseCausesById = new HashMap<>();
+
+    /** The uncancelled events whose present content the VEN has not answered, whatever responses the log has. */
+    private final Set<String> unansweredIds;
+    /** The acknowledged effects that moved from a cancelled event to one that the VEN has not answered since. */
+    private final Set<String> movedEffectIds;
+    /** The warnings of the last distribution, by effect id. Empty at a start, so that each is sent again. */
+    private final Map<String, WarningReason> sentWarnings = new HashMap<>();
 
     /** Excludes the cancellations that the VEN has answered. */
     private Map<String, Event> eventsById;
@@ -42,6 +51,8 @@ final class SentEvents {
         this.confirmations = confirmations;
         this.eventsById = Event.indexById(stored.events());
         this.derivedIds = new HashSet<>(stored.derivedIds());
+        this.unansweredIds = new HashSet<>(stored.unansweredIds());
+        this.movedEffectIds = new HashSet<>(stored.movedEffectIds());
         this.eventsReadAt = stored.eventsReadAt();
         this.position = stored.position();
         this.sentFormat = stored.format();
@@ -62,7 +73,9 @@ final class SentEvents {
                         .keySet()),
                 eventsReadAt,
                 confirmations.listOptOuts(),
-                Set.copyOf(derivedIds));
+                Set.copyOf(derivedIds),
+                Set.copyOf(unansweredIds),
+                Set.copyOf(movedEffectIds));
     }
 
     /** Any thread may call it. */
@@ -186,7 +199,25 @@ final class SentEvents {
         if (hasCurrentFormat()) {
             reuseCausesById.remove(version.id());
         }
+        unansweredIds.remove(version.id());
+        version.effects().forEach(effect -> movedEffectIds.remove(effect.id()));
         confirmations.removeEffects(version.effects());
+    }
+
+    /** Returns whether the VEN has answered an uncancelled event that has {@code effect}, with the same stand-down. */
+    boolean hasAnsweredEventWith(CertifiedEffect effect) {
+        return streamEvents()
+                .filter(sent ->
+                        !sent.cancelled() && !derivedIds.contains(sent.id()) && !unansweredIds.contains(sent.id()))
+                .flatMap(sent -> sent.effects().stream())
+                .anyMatch(sent ->
+                        sent.id().equals(effect.id()) && sent.deliveryEnd().equals(effect.deliveryEnd()));
+    }
+
+    /** Returns whether the last distribution lacked a warning of {@code event}, or its clearance. */
+    boolean hasUnsentWarning(Event event) {
+        return event.effects().stream()
+                .anyMatch(effect -> log.findWarning(effect.id()) != sentWarnings.get(effect.id()));
     }
 
     void removeCancellation(String eventId) {
@@ -204,7 +235,13 @@ final class SentEvents {
                 .map(sent -> numbers.numberCancellation(sent, now))
                 .toList();
         List<Event> distribution = new ArrayList<>(cancellations);
+        updateMovedEffects(currentEvents);
         for (Event event : currentEvents.values()) {
+            List<CertifiedEffect> movedEffects = event.withoutEndedEffects(now).effects().stream()
+                    .filter(effect -> movedEffectIds.contains(effect.id()))
+                    .toList();
+            confirmations.requireConfirmation(
+                    new Event(event.id(), event.modificationNumber(), false, movedEffects), Cause.MOVED_EFFECT);
             Cause reuseCause = reuseCausesById.get(event.id());
             if (reuseCause != null) {
                 confirmations.requireConfirmation(event.withoutEndedEffects(now), reuseCause);
@@ -225,6 +262,8 @@ final class SentEvents {
             eventsReadAt = now;
         }
         derivedIds.clear();
+        unansweredIds.retainAll(currentEvents.keySet());
+        recordSentWarnings(currentEvents);
         eventsById = Event.indexById(distribution);
         position = current.position();
         sentFormat = format;
@@ -232,18 +271,52 @@ final class SentEvents {
         return List.copyOf(distribution);
     }
 
+    private void updateMovedEffects(Map<String, Event> currentEvents) {
+        streamEvents()
+                .filter(sent -> !sent.cancelled() && !currentEvents.containsKey(sent.id()))
+                .flatMap(sent -> sent.effects().stream())
+                .map(CertifiedEffect::id)
+                .filter(log::isAnswered)
+                .forEach(movedEffectIds::add);
+        movedEffectIds.retainAll(collectEffectIds(currentEvents));
+    }
+
+    private void recordSentWarnings(Map<String, Event> currentEvents) {
+        sentWarnings.clear();
+        for (String effectId : collectEffectIds(currentEvents)) {
+            WarningReason reason = log.findWarning(effectId);
+            if (reason != null) {
+                sentWarnings.put(effectId, reason);
+            }
+        }
+    }
+
+    private static Set<String> collectEffectIds(Map<String, Event> events) {
+        return events.values().stream()
+                .flatMap(event -> event.effects().stream())
+                .map(CertifiedEffect::id)
+                .collect(Collectors.toSet());
+    }
+
     private Event numberEvent(Event derived, Instant now) {
         Event sent = eventsById.get(derived.id());
         boolean mayHaveOtherFormat =
                 !hasCurrentFormat() && (!sentFormat.equals(SignalFormat.UNKNOWN) || hasAnsweredEffect(derived));
         if (sent == null || !sent.hasContentOf(derived) || mayHaveOtherFormat) {
+            unansweredIds.add(derived.id());
             return numbers.numberChange(derived, sent, now);
         }
         if (numbers.hasStaleNumber(sent.id())) {
+            unansweredIds.add(derived.id());
             return numbers.raiseStaleNumber(derived, sent, now);
         }
-        boolean isAnswered =
-                sent.effects().stream().allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
+        if (hasUnsentWarning(sent)) {
+            // A VEN ignores a changed vtnComment under a number that it already has.
+            return numbers.raiseRepeatNumber(sent, now);
+        }
+        boolean isAnswered = !unansweredIds.contains(sent.id())
+                && sent.effects().stream()
+                        .allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
         return numbers.numberRepeat(sent, isAnswered && !confirmations.containsEffectOf(sent), now);
     }
 

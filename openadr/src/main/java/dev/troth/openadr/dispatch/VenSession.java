@@ -5,6 +5,7 @@ import dev.troth.openadr.dispatch.Confirmations.Cause;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Path;
@@ -156,7 +157,21 @@ public final class VenSession {
     private synchronized boolean isUnchanged(Map<String, Event> currentEvents) {
         List<Event> events = sentEvents.listUnendedEvents(now);
         return events.size() == currentEvents.size()
-                && events.stream().allMatch(sent -> sent.hasContentOf(currentEvents.get(sent.id())));
+                && events.stream()
+                        .allMatch(sent ->
+                                sent.hasContentOf(currentEvents.get(sent.id())) && !sentEvents.hasUnsentWarning(sent));
+    }
+
+    /** Returns the text of each warning that applies to {@code event}, which is from the last distribution. */
+    public List<String> formatWarnings(Event event) {
+        if (event.cancelled()) {
+            return List.of();
+        }
+        return event.effects().stream()
+                .flatMap(effect -> Stream.ofNullable(log.findWarning(effect.id()))
+                        .filter(reason -> reason != WarningReason.WARNING_REASON_CLEARED)
+                        .map(reason -> "warning=" + EffectWarnings.formatReason(reason) + " effect=" + effect.id()))
+                .toList();
     }
 
     /** Makes the next poll return all events, for a VEN that may have lost them. */

@@ -92,7 +92,18 @@ final class WithheldEffects {
                 .flatMap(event -> event.effects().stream())
                 .filter(effect -> !log.isAnswered(effect.id()))
                 .forEach(changed::add);
-        return changed.stream().anyMatch(effect -> effect.overlaps(now, now.plus(VenSession.CHANGE_LEAD_TIME)));
+        return changed.stream().anyMatch(effect -> effect.overlaps(now, now.plus(VenSession.CHANGE_LEAD_TIME)))
+                || hasDueStandDown(currentEvents, now);
+    }
+
+    /** A stand-down is neither an issue nor a decline, so {@link EffectLog#listChangedEffects} omits it. */
+    private boolean hasDueStandDown(Collection<Event> currentEvents, Instant now) {
+        return Stream.concat(
+                        currentEvents.stream().flatMap(event -> event.effects().stream()),
+                        listHeldEffects(now).stream())
+                .filter(effect -> effect.endsEarly() && effect.end().isAfter(now))
+                .filter(effect -> effect.deliveryEnd().isBefore(now.plus(VenSession.CHANGE_LEAD_TIME)))
+                .anyMatch(effect -> !sentEvents.hasAnsweredEventWith(effect));
     }
 
     private Stream<CertifiedEffect> streamEffects(Instant now) {

@@ -6,7 +6,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.troth.openadr.dispatch.EffectSnapshot.Change;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.WarningReason;
+import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** An effect log whose times are minutes since the epoch. */
 final class InMemoryEffectLog implements EffectLog {
@@ -35,6 +39,7 @@ final class InMemoryEffectLog implements EffectLog {
     private final Set<String> unorderedDeclinedIds = new HashSet<>();
     private final Set<Change> logOrder = new LinkedHashSet<>();
     private final Map<String, String> reasonsById = new HashMap<>();
+    private final EffectWarnings warnings = new EffectWarnings();
     private Instant expiryThreshold = Instant.EPOCH;
 
     static Instant toInstant(long minute) {
@@ -49,6 +54,33 @@ final class InMemoryEffectLog implements EffectLog {
         effects.add(new CertifiedEffect(id, roundId, kw, toInstant(startMinute), toInstant(endMinute), time, "00"));
         history.add(new Change(effects.getLast(), false));
         logOrder.add(new Change(effects.getLast(), false));
+    }
+
+    void scheduleStandDown(String id, long minute) {
+        effects.replaceAll(effect ->
+                effect.id().equals(id) ? effect.withStandDown(toInstant(minute).toEpochMilli()) : effect);
+        Map<String, CertifiedEffect> effectsById = Maps.uniqueIndex(effects, CertifiedEffect::id);
+        for (Set<Change> changes : List.of(history, logOrder)) {
+            List<Change> previous = List.copyOf(changes);
+            changes.clear();
+            previous.forEach(change -> changes.add(
+                    new Change(effectsById.getOrDefault(change.effect().id(), change.effect()), change.isDecline())));
+        }
+    }
+
+    void addWarning(String id, WarningReason reason) {
+        warnings.recordWarning(
+                EffectWarning.newBuilder()
+                        .setEffectId(id)
+                        .setReason(reason)
+                        .setWindow(Window.newBuilder().setEndMillis(Long.MAX_VALUE))
+                        .build(),
+                time);
+    }
+
+    @Override
+    public @Nullable WarningReason findWarning(String effectId) {
+        return warnings.findReason(effectId);
     }
 
     void declineEffect(String id) {

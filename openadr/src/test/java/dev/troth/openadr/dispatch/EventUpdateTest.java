@@ -1,0 +1,274 @@
+package dev.troth.openadr.dispatch;
+
+import static dev.troth.openadr.dispatch.InMemoryEffectLog.toInstant;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.troth.proto.WarningReason;
+import dev.troth.protocol.ApiException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of an event that the VEN has accepted. Its effect {@code a} has the minutes from 60 to 120. */
+class EventUpdateTest {
+    private final InMemoryEffectLog log = new InMemoryEffectLog();
+    private Path stateDirectory;
+    private VenSession session;
+
+    @BeforeEach
+    void acceptFirstEvent(@TempDir Path directory) {
+        stateDirectory = directory;
+        log.time = toInstant(10);
+        session = createSession();
+        session.completePendingWork();
+        log.addEffect("a", 40, 60, 120);
+        answerEvent(pollCurrentEvent(), true);
+    }
+
+    @Test
+    void sendsAWarningAndItsClearanceUnderHigherNumbers() {
+        log.addWarning("a", WarningReason.WARNING_REASON_HOME_UNREACHABLE);
+        Event warned = pollCurrentEvent();
+
+        assertThat(warned.modificationNumber()).isPositive();
+        assertThat(session.formatWarnings(warned)).containsExactly("warning=HOME_UNREACHABLE effect=a");
+        assertThat(session.pollEvents()).isEmpty();
+
+        log.addWarning("a", WarningReason.WARNING_REASON_CLEARED);
+        Event cleared = pollCurrentEvent();
+
+        assertThat(cleared.modificationNumber()).isGreaterThan(warned.modificationNumber());
+        assertThat(session.formatWarnings(cleared)).isEmpty();
+        pollUntil(toInstant(70));
+        assertThat(pollCurrentEvent()).isEqualTo(cleared);
+        assertThat(log.responses).containsEntry("a", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    @Test
+    void sendsAClearanceThatWasLoggedDuringARestart() {
+        log.addWarning("a", WarningReason.WARNING_REASON_TARGET_AT_RISK);
+        Event warned = pollCurrentEvent();
+        log.addWarning("a", WarningReason.WARNING_REASON_STAND_DOWN);
+        session = createSession();
+
+        Event cleared = pollCurrentEvent();
+
+        assertThat(cleared.modificationNumber()).isGreaterThan(warned.modificationNumber());
+        assertThat(session.formatWarnings(cleared)).isEmpty();
+    }
+
+    @Test
+    void keepsTheNumberIfTheOnlyWarningIsUnacknowledged() {
+        log.addWarning("a", WarningReason.WARNING_REASON_UNACKNOWLEDGED);
+        assertThat(session.pollEvents()).isEmpty();
+
+        log.addWarning("a", WarningReason.WARNING_REASON_CLEARED);
+        assertThat(session.pollEvents()).isEmpty();
+    }
+
+    @Test
+    void logsAnOptOutToTheNumberBeforeAWarning() {
+        Event first = session.distributeEvents().getFirst();
+        log.addWarning("a", WarningReason.WARNING_REASON_CONDITION_AT_RISK);
+        assertThat(pollCurrentEvent().modificationNumber()).isPositive();
+
+        answerEvent(first, false);
+
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    @Test
+    void sendsADueStandDownAlthoughAnotherEffectIsWithheld() {
+        acceptLaterEffect();
+        log.scheduleStandDown("a", 90);
+        restartWithWithheldEffect(1);
+        log.time = toInstant(80);
+        assertThatThrownBy(session::pollEvents).isInstanceOf(ApiException.class);
+
+        log.time = toInstant(86);
+
+        assertThat(pollCurrentEvent().computeIntervals())
+                .extracting(Event.Interval::kw)
+                .containsExactly(40L, 0L);
+        assertThat(log.isDeclined("later")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAWithheldEffectOnlyIfTheVenHasAnsweredTheStandDown(boolean isAnswered) {
+        acceptLaterEffect();
+        log.scheduleStandDown("a", 90);
+        Event modified = session.distributeEvents().getFirst();
+        if (isAnswered) {
+            answerEvent(modified, true);
+        }
+        restartWithWithheldEffect(1);
+        log.time = toInstant(86);
+
+        if (isAnswered) {
+            assertThatThrownBy(session::pollEvents).isInstanceOf(ApiException.class);
+        } else {
+            assertThat(pollCurrentEvent().effects()).isEqualTo(modified.effects());
+        }
+        assertThat(log.isDeclined("later")).isEqualTo(!isAnswered);
+    }
+
+    @Test
+    void cancelsAWithheldEffectBeforeItsOwnStandDown() {
+        log.scheduleStandDown("a", 90);
+        restartWithWithheldEffect(0);
+        log.time = toInstant(86);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsAnUnansweredReplacementUnderAHigherNumber(boolean isRestarted) {
+        Event replacement = replaceEvent();
+        if (isRestarted) {
+            session = createSession();
+        }
+        pollUntil(log.time.plusSeconds(30));
+        Event repeat = pollCurrentEvent();
+
+        assertThat(repeat.modificationNumber()).isGreaterThan(replacement.modificationNumber());
+        answerEvent(repeat, false);
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
+    @Test
+    void repeatsAnUnansweredStandDownAndDeclinesNothing() {
+        log.scheduleStandDown("a", 90);
+        Event modified = pollCurrentEvent();
+        session = createSession();
+
+        pollUntil(toInstant(70));
+
+        assertThat(pollCurrentEvent().modificationNumber()).isGreaterThan(modified.modificationNumber());
+        assertThat(log.isDeclined("a")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declinesAMovedEffectAtItsStartUnlessTheReplacementIsAnswered(boolean isAnswered) {
+        Event replacement = replaceEvent();
+        if (isAnswered) {
+            answerEvent(replacement, true);
+        }
+        session = createSession();
+        pollUntil(toInstant(59));
+        assertThat(log.isDeclined("a")).isFalse();
+        assertThat(pollCurrentEvent().equals(replacement)).isEqualTo(isAnswered);
+
+        pollUntil(toInstant(61));
+
+        assertThat(log.isDeclined("a")).isEqualTo(!isAnswered);
+    }
+
+    @Test
+    void keepsTheAcknowledgementOfAMovedEffectThatEndsBeforeTheTimeout() {
+        log.time = toInstant(118);
+        replaceEvent();
+
+        pollUntil(toInstant(130));
+
+        assertThat(log.isDeclined("a")).isFalse();
+    }
+
+    /** Expected: the next modification of {@code a}, which never had the declined effect. */
+    @Test
+    @Tag("known-issue")
+    void replacesARunningEventThatIsExtendedOverAnEarlierDecline() {
+        log.addEffect("declined", 5, 135, 180);
+        log.declineEffect("declined");
+        log.time = toInstant(70);
+        assertThat(pollCurrentEvent().id()).isEqualTo("a");
+
+        log.addEffect("b", 10, 90, 150);
+        List<Event> events = session.distributeEvents();
+
+        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
+        assertThat(events.getFirst().id()).isEqualTo("a");
+        assertThat(events.getLast().id()).startsWith("a~");
+    }
+
+    /** The VEN delivers both effects, and stops answering. Expected: {@code b} stays acknowledged. */
+    @Test
+    @Tag("known-issue")
+    void declinesAnEffectInDeliveryIfTheVenDoesNotAnswerAgain() throws IOException {
+        log.addEffect("b", 10, 90, 150);
+        Event extended = pollCurrentEvent();
+        // Another client logs the acknowledgement, so its reason names no version of the event.
+        log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.time = toInstant(130);
+        session = createSession();
+        assertThat(pollCurrentEvent().effects()).isEqualTo(extended.effects());
+
+        pollUntil(toInstant(132));
+
+        assertThat(log.isDeclined("b")).isTrue();
+    }
+
+    private void acceptLaterEffect() {
+        log.addEffect("later", 10, 1000, 1060);
+        answerEvent(session.distributeEvents().getLast(), true);
+    }
+
+    private void restartWithWithheldEffect(int effectIndex) {
+        log.withheldEffects.put(log.effects.get(effectIndex), "the federation file lacks its home");
+        session = createSession();
+    }
+
+    /** The VEN accepts a merged event and answers its cancellation. Returns the replacement, which has only {@code a}. */
+    private Event replaceEvent() {
+        log.addEffect("b", 10, 90, 150);
+        answerEvent(pollCurrentEvent(), true);
+        log.declineEffect("b");
+        List<Event> events = session.distributeEvents();
+        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
+        answerEvent(events.getFirst(), true);
+        return events.getLast();
+    }
+
+    /** The next poll is due when this returns. */
+    private void pollUntil(Instant endTime) {
+        for (; log.time.isBefore(endTime); log.time = log.time.plus(VenSession.RESEND_INTERVAL)) {
+            var _ = session.pollEvents();
+        }
+    }
+
+    private Event pollCurrentEvent() {
+        return session.pollEvents().orElseThrow().stream()
+                .filter(event -> !event.cancelled())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void answerEvent(Event event, boolean optIn) {
+        var received = session.receiveOpts(List.of(new Opt(event.id(), event.modificationNumber(), optIn)));
+        assertThat(session.recordOpts(received)).isEqualTo(Reply.OK);
+    }
+
+    private VenSession createSession() {
+        return new VenSession(
+                log,
+                new DistributionFile(stateDirectory, "org-01:pump"),
+                new SignalFormat("shed", "negative", Set.of("first")));
+    }
+}
