@@ -38,6 +38,8 @@ A search for each trial would repeat work. But the pass is determined by one sel
   constraints, and the packing then starts from it.
   That leaves a gap. With a contested claim and a cap above the target, a price changes which pledges the packing keeps, and so the excess that a divisible pledge absorbs. In 2 of 500,000 random rounds,
   raising a price gained 1 kW. Calling only the cheapest valid selection there would close it, but would stop at the target although the cap has room. It stays open, with an expected-failure test in `MeritSelectorTest`.
+  The same gap can call a dearer pledge of a resource in place of a cheaper one: the cheapest valid selection needs the dearer one, but the pass stops before it reaches that selection.
+  A second model's enumeration found it in 304 of 644,000 rounds of up to 8 pledges, all with a contested claim and a cap above the target. `MeritOrderTest` has an expected-failure test.
 - I expected the depth-first search to be useless at 300 pledges. It is exact on nearly all random rounds, because the surplus above the target is small after the first descent, and few subsets fit into it.
 - Tables of 12 pledges of up to 1 TW used up the steps of the bisection for the smallest total. Such rounds now skip the table.
 

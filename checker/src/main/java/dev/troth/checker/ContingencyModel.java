@@ -279,11 +279,23 @@ final class ContingencyModel {
                                 pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
                         >= terms.getTargetKw()
                 || (terms.getMaxKw() == 0
-                        && !round.blockVersion.includesVersion5()
                         && streamUnconditionalStandby()
+                                .filter(pledge -> !round.blockVersion.includesVersion5() || canReplace(pledge, last))
                                 .anyMatch(pledge -> createCallOrder().compare(pledge, last) < 0))) {
             violations.add(STANDBY, "round %s called %s needlessly or out of merit order", round.id, last.getId());
         }
+    }
+
+    /** Returns whether the call has missed the target, or meets it with {@code uncalled} in place of {@code called}. */
+    private boolean canReplace(HomePledge uncalled, HomePledge called) {
+        RoundSolver solver = round.getSolver();
+        BitSet others = solver.solveCalled(pledge -> isExpected(pledge) && pledge.number != called.number);
+        // The support of a conditional call can need the dearer pledge.
+        return round.pledges.stream()
+                        .noneMatch(
+                                pledge -> pledge.activated && getTerms(pledge).hasCondition())
+                && (solver.sumCalledKw(solveExpected()) < terms.getTargetKw()
+                        || solver.sumCalledKw(others) + uncalled.kw >= terms.getTargetKw());
     }
 
     /** Returns whether unconditional standby of owners that are not overdue fits {@code max_kw}, and prevents a stand-down. */

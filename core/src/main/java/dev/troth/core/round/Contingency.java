@@ -62,7 +62,7 @@ final class Contingency {
     }
 
     /** Requires that {@code round} has applied {@code event} to its other state. */
-    void applyEvent(RoundActor round, RoundEvent event, Rules blockRules, long timeMillis) {
+    void applyEvent(RoundActor round, RoundEvent event, Rules blockRules, long timeMillis, boolean wasNoticeDue) {
         switch (event.getKindCase()) {
             case DECIDED -> {
                 int count = round.getPledges().size();
@@ -110,7 +110,7 @@ final class Contingency {
             awaited.clear();
         }
         if (blockRules.has(Feature.STANDBY_SEARCH)) {
-            trackLoss(event, timeMillis);
+            trackLoss(event, timeMillis, !wasNoticeDue && round.getSettlement().isNoticeDue());
         }
     }
 
@@ -208,8 +208,11 @@ final class Contingency {
         silent.clear(index);
     }
 
-    /** A further loss does not prolong a wait, or a series of declines would withhold their notice. */
-    private void trackLoss(RoundEvent event, long timeMillis) {
+    /**
+     * A further loss does not prolong a wait, or a series of declines would withhold their notice. The loss that makes a
+     * notice due always starts a wait, because an earlier one without a notice may have used up its own.
+     */
+    private void trackLoss(RoundEvent event, long timeMillis, boolean makesNoticeDue) {
         boolean isLoss = switch (event.getKindCase()) {
             case DECIDED -> !silent.isEmpty();
             case EFFECT_REPORTED -> event.getEffectReported().getResponse() != EFFECT_RESPONSE_ACKNOWLEDGED;
@@ -218,7 +221,9 @@ final class Contingency {
         };
         if (event.hasNoticeSent() || callable.isEmpty()) {
             lossMillis = 0;
-        } else if (isLoss && timeMillis > lossMillis + AcknowledgementTimeout.MAX_MILLIS + Freshness.TOLERANCE_MILLIS) {
+        } else if (isLoss
+                && (makesNoticeDue
+                        || timeMillis > lossMillis + AcknowledgementTimeout.MAX_MILLIS + Freshness.TOLERANCE_MILLIS)) {
             lossMillis = timeMillis;
         }
     }

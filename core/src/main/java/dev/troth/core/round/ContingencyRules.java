@@ -213,13 +213,19 @@ final class ContingencyRules {
                                 && pledges.getState(index).getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED));
     }
 
-    /** The wait uses at most half of the time in which a stand-down or a call is still possible. */
+    /**
+     * The wait uses at most half of the time in which a stand-down or a call is still possible. It withholds the notice
+     * and the warnings, so it also uses at most half of the time until the window starts.
+     */
     private long getOverdueWaitEndMillis() {
         long lossMillis = state.getLossMillis();
         long standDownLimitMillis = terms.getWindow().getStartMillis() - Limits.STAND_DOWN_LEAD_MILLIS;
         long limitMillis = terms.getRequiredKw() != 0 && lossMillis <= standDownLimitMillis
                 ? Math.min(standDownLimitMillis, getCallLimitMillis())
                 : getCallLimitMillis();
+        if (lossMillis < terms.getWindow().getStartMillis()) {
+            limitMillis = Math.min(limitMillis, terms.getWindow().getStartMillis());
+        }
         return lossMillis == 0
                 ? 0
                 : lossMillis + Math.min(getSilenceMillis(lossMillis), (limitMillis - lossMillis) / 2);

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,22 @@ class MeritOrderTest {
         scenario.submitContested();
 
         assertThat(scenario.decideRound()).containsExactly(25L, 5L, 0L, 5L, 15L);
+    }
+
+    /** Expected failure: the cheapest pledge can replace the second, as it does in version 4. */
+    @Test
+    @Tag("known-issue")
+    void callsTheDearerPledgeOfAContestedClaimIfTheCapExceedsTheTarget() {
+        var scenario = new Rounds(Rules.NEWEST);
+        scenario.putResources(110, "west:plant", "east:battery");
+        scenario.openRound(ROUND, createRoundTerms(70).setCapKw(130));
+        scenario.submitAccepted(ROUND, "cheap", createShared("east:battery", 50));
+        scenario.submitAccepted(ROUND, "dear", createShared("east:battery", 60).setPricePerMwh(1));
+        scenario.submitAccepted(ROUND, "small", createFirm("west:plant", 10).setPricePerMwh(2));
+        scenario.submitAccepted(ROUND, "large", createFirm("west:plant", 60).setPricePerMwh(9));
+        scenario.submitRival(30);
+
+        assertThat(scenario.decideRound()).containsExactly(0L, 60L, 10L, 60L);
     }
 
     @Test

@@ -310,6 +310,51 @@ class StandbyTest extends ContingencyScenario {
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).contains("east:hydro");
     }
 
+    @Test
+    void endsTheWaitForAStoppedOwnerBeforeTheWindowStarts() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
+        acknowledgeCommitted();
+        federation.runUntil(WINDOW_START - 4_000);
+        federation.pause("north", WINDOW_START + 60_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(WINDOW_START - 1_000);
+
+        assertThat(listNotices())
+                .extracting(EffectNotice::getEffectId, EffectNotice::getReason)
+                .contains(tuple("east:hydro", NOTICE_REASON_CONDITION_LOST));
+    }
+
+    /** The decline of a standby pledge causes no notice. */
+    @Test
+    void waitsForABrieflyPausedOwnerAlthoughAnEarlierLossHadNoNotice() {
+        putResources(500, "east:smelter", "east:hydro", "north:peaker", "west:diesel", "west:spare");
+        openRound(ROUND, createCappedTerms().setStandbyKw(2_000).setMaxKw(850));
+        submitAccepted(ROUND, "smelter", createFirm("east:smelter", 400));
+        submitAccepted(ROUND, "hydro", createFirm("east:hydro", 400));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("north:peaker", 450).setPricePerMwh(20).setStandby(true));
+        submitAccepted(
+                ROUND,
+                "diesel",
+                createFirm("west:diesel", 250).setPricePerMwh(30).setStandby(true));
+        submitAccepted(
+                ROUND, "spare", createFirm("west:spare", 100).setPricePerMwh(40).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter", "east:hydro");
+        federation.runUntil(DEADLINE + 45_000);
+        respond(EFFECT_RESPONSE_DECLINED, "west:spare");
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 63_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 64_000);
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
+    }
+
     /** Expected failure: the peaker alone restores the target, and its owner returns an hour before the window. */
     @Test
     @Tag("known-issue")
