@@ -12,3 +12,4 @@
 **Test.** `StandDownTest.keepsAWarningWhileTheNoticeWaitsForTheProbeOfACall`. The history checker now rejects every warning that precedes a due notice.
 
 **Cost** (argued). That update of the warning waits as long as the notice does, which is a round trip, or a second more if the standby owner is silent.
+If the answer of an overdue owner would allow a larger call, the notice and every warning wait for it: up to 5 s once the window has begun, and up to 15 s before.

@@ -225,6 +225,7 @@ class Round(RoundTerms, total=False):
     home_unreachable: bool
     abandoned_by: list[str]
     retired_participants: list[str]
+    omitted_organizations: list[str]
     stand_down: StandDown
     stand_down_unconfirmed: list[str]
     available_standby_kw: int
