@@ -343,7 +343,7 @@ public final class PeerStreams implements Projection {
     private void onTick() {
         long intervalMillis = context.getSettings().getHeartbeatIntervalMillis();
         // Before its first block, an organization has no round to which a peer could pledge.
-        context.getReception().onTick(intervalMillis, receiver.get() != null || context.getHeight() == 0);
+        context.getReception().onTick(intervalMillis, receiver.get() != null || group.getMaxReportedHeight() == 0);
         GroupReport.Builder report = GroupReport.newBuilder();
         if (tickCount++ % (1_000 / intervalMillis) == 0) {
             report.addAllPeerEpochEnds(context.getDirectory().retainPendingEpochEnds(context.getInboxState()));
@@ -407,7 +407,7 @@ public final class PeerStreams implements Projection {
         report.setCertifiedHeight(context.getHeight())
                 .setRelease(Release.VERSION)
                 .setArchivedHeight(history.getDurableHeight())
-                .setLeaderless(context.getReception().isLeaderless())
+                .setLeaderless(!context.getReception().confirmsLeader())
                 .setIncomplete(!hasCompleteCopy);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }

@@ -20,6 +20,7 @@ final class ReceptionMonitor {
     private final AtomicLong memberReportAgeMillis = new AtomicLong();
 
     private volatile Set<String> silentPeerIds = Set.of();
+    private volatile boolean hasLeaderReport;
 
     void onTick(long elapsedMillis, boolean resetsLeaderTimeout) {
         leaderReportAgeMillis.updateAndGet(ageMillis -> resetsLeaderTimeout ? 0 : ageMillis + elapsedMillis);
@@ -29,6 +30,7 @@ final class ReceptionMonitor {
     void onLeaderReport(List<String> reportedSilentPeerIds) {
         silentPeerIds = Set.copyOf(reportedSilentPeerIds);
         leaderReportAgeMillis.set(0);
+        hasLeaderReport = true;
     }
 
     void onMemberReport(boolean isMemberLeaderless) {
@@ -39,6 +41,11 @@ final class ReceptionMonitor {
 
     boolean isLeaderless() {
         return leaderReportAgeMillis.get() >= LEADER_TIMEOUT_MILLIS;
+    }
+
+    /** A process that has just started is within the timeout, but has no evidence of a leader to give the other members. */
+    boolean confirmsLeader() {
+        return hasLeaderReport && !isLeaderless();
     }
 
     boolean isReceiving(String peerId) {

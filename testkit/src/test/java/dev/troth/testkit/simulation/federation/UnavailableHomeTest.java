@@ -38,6 +38,36 @@ class UnavailableHomeTest extends TwoOrganizationScenario {
         assertThat(call(getReplica(0), submit("held")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
     }
 
+    @Test
+    void refusesNewPledgesWhileAnEmptyReplicaWaitsBesideADeadOne() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        var _ = home.getReplicas().get(2).beginOutage(SimulatedMachine::crash);
+        SimulatedReplica erased = home.getReplicas().get(1);
+        Runnable restart = erased.beginOutage(SimulatedMachine::crash);
+        erased.getMachine().getStorage().erase();
+        restart.run();
+
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(getHomeReachability()).isEqualTo(REACHABILITY_UNREACHABLE);
+        assertRefused(getReplica(0), submit("held"), ERROR_CODE_UNAVAILABLE);
+    }
+
+    @Test
+    void staysUnreachableWhileAReplicaKeepsCrashingBesideADeadOne() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        var _ = home.getReplicas().get(2).beginOutage(SimulatedMachine::crash);
+
+        for (int restartCount = 0; restartCount < 6; restartCount++) {
+            home.getReplicas().get(1).beginOutage(SimulatedMachine::crash).run();
+            simulation.runFor(Duration.ofSeconds(3));
+        }
+
+        assertThat(getHomeReachability()).isEqualTo(REACHABILITY_UNREACHABLE);
+    }
+
     /** Passes while the fault exists: a leader that receives the stream counts as answering it. */
     @Test
     @Tag("known-issue")
