@@ -10,7 +10,7 @@ the archive and skips that execution. A repair checked links inside one response
 
 **Fix.**
 
-- `InitialArchiveCheck` compares the last block of the archive that a replica started with against the Raft log, or else another member's certificate. That precedes
+- `InitialArchiveCheck` compares the last block of the archive that a replica started with against the Raft log, or else the [other members' certificates](correct-backup-halted.md). That precedes
   a state transfer, and a difference halts the replica with the height and the remedy.
 - Reading the code showed a second way to a wrong answer. If the backup is longer than the continued history, the replica executes it, passes the leader's
   height, and serves the abandoned state. The same check now precedes serving, unless the replica has executed a later block.

@@ -357,7 +357,7 @@ public final class Replica implements ReplicaService {
                     } else if (traffic.hasRequest()) {
                         transferServer.serve(senderId, traffic.getRequest());
                     } else {
-                        onTransferResponse(transfers.onResponse(senderId, traffic.getResponse()));
+                        onTransferResponse(senderId, transfers.onResponse(senderId, traffic.getResponse()));
                     }
                 });
 
@@ -636,11 +636,11 @@ public final class Replica implements ReplicaService {
         }
     }
 
-    private void onTransferResponse(TransferResponse response) {
+    private void onTransferResponse(String senderId, TransferResponse response) {
         switch (response.getRequest().getPurpose()) {
             case TRANSFER_PURPOSE_CERTIFY ->
                 stages.publish().execute(() -> {
-                    archiveCheck.onResponse(response);
+                    archiveCheck.onResponse(senderId, response);
                     certificates.onResponse(response);
                 });
             case TRANSFER_PURPOSE_EXECUTE -> {

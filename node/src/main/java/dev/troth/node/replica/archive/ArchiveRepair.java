@@ -49,6 +49,14 @@ public final class ArchiveRepair {
 
     // Confined to the executor.
     private long requestedHeight;
+    private boolean isRequestUrgent;
+
+    /** Where the requests in height order continue. */
+    private long scanHeight;
+
+    /** Set when no replica had an urgent block, until one block in height order is repaired or has failed too. */
+    private boolean isScanDue;
+
     private int emptyResponseCount;
 
     /** Whether a replica has sent the requested skipped block, which this one may be unable to verify before its installation. */
@@ -71,7 +79,10 @@ public final class ArchiveRepair {
 
     /** Makes the next request ask for the first damaged block. Thread-safe. */
     void restartRequests() {
-        executor.execute(() -> requestedHeight = 0);
+        executor.execute(() -> {
+            requestedHeight = 0;
+            scanHeight = 0;
+        });
     }
 
     /** Leaves the blocks up to {@code height} to {@link SegmentOffloader}, which is adopting them. Thread-safe. */
@@ -234,17 +245,24 @@ public final class ArchiveRepair {
         if (hasAskedAll && emptyResponseCount > 0 && !hasUnverifiedCopy) {
             failureListener.run();
         }
-        long minHeight = deferredHeight + 1;
-        long nextHeight = Math.max(minHeight, hasAskedAll ? requestedHeight + 1 : requestedHeight);
-        long urgent = urgentHeight.get();
-        if (urgent > 0 && (!archive.isDamaged(urgent) || (hasAskedAll && urgent == requestedHeight))) {
-            urgentHeight.set(0);
-        } else if (urgent > 0) {
-            nextHeight = urgent;
+        if (hasAskedAll && isRequestUrgent) {
+            isScanDue = true;
+        } else if (hasAskedAll || !archive.isDamaged(requestedHeight)) {
+            isScanDue = false;
+            scanHeight = hasAskedAll ? requestedHeight + 1 : requestedHeight;
         }
-        HeightRange range = archive.findDamagedRange(nextHeight);
+        long minHeight = deferredHeight + 1;
+        HeightRange range = archive.findDamagedRange(Math.max(minHeight, scanHeight));
         if (range == null) {
             range = archive.findDamagedRange(minHeight);
+        }
+        long urgent = urgentHeight.get();
+        boolean isUrgent = false;
+        if (urgent > 0 && (!archive.isDamaged(urgent) || (hasAskedAll && urgent == requestedHeight))) {
+            urgentHeight.set(0);
+        } else if (urgent > 0 && (!isScanDue || range == null)) {
+            isUrgent = true;
+            range = archive.findDamagedRange(urgent);
         }
         if (range != null
                 && transfers.request(
@@ -253,9 +271,12 @@ public final class ArchiveRepair {
                         Math.clamp(range.getCount(), 1, MAX_REPAIR_BLOCK_COUNT))) {
             if (hasAskedAll || range.firstHeight() != requestedHeight) {
                 emptyResponseCount = 0;
-                hasUnverifiedCopy = false;
             }
             requestedHeight = range.firstHeight();
+            isRequestUrgent = isUrgent;
+            if (!isUrgent) {
+                scanHeight = requestedHeight;
+            }
         }
     }
 

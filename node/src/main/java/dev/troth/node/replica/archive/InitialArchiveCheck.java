@@ -6,6 +6,9 @@ import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.TransferPurpose;
 import dev.troth.proto.TransferResponse;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Confirms that the archive with which a replica has started belongs to its group's history. A restored backup can have blocks that a
@@ -13,6 +16,9 @@ import dev.troth.proto.TransferResponse;
  * transfer skips it, and a replica whose archive is ahead of the group needs none to answer. Runs on the publish executor.
  */
 public final class InitialArchiveCheck {
+    /** The log reports no voters before it has recovered. */
+    private static final int MIN_GROUP_SIZE = 3;
+
     private final ArchivedHistory history;
     private final ReplicatedLog log;
     private final BlockTransferClient transfers;
@@ -21,7 +27,8 @@ public final class InitialArchiveCheck {
     /** By the hash chain, every earlier block is the group's too. */
     private long confirmedHeight;
 
-    private long requestedHeight;
+    /** For each requested height, whether the header of each replica that has answered equals the local one. */
+    private final Map<Long, Map<String, Boolean>> comparisons = new HashMap<>();
 
     public InitialArchiveCheck(ArchivedHistory history, ReplicatedLog log, BlockTransferClient transfers) {
         this.history = history;
@@ -38,7 +45,7 @@ public final class InitialArchiveCheck {
 
     /**
      * Returns whether the archived blocks up to the committed {@code maxHeight} are known to be the group's. Otherwise it asks
-     * another replica, and the caller repeats the call. Throws {@link InvariantViolation} if they are not.
+     * the other replicas, and the caller repeats the call. Throws {@link InvariantViolation} if they are not.
      */
     public boolean confirmBlocksUpTo(long maxHeight) {
         long height = Math.min(maxHeight, initialHeight);
@@ -56,21 +63,43 @@ public final class InitialArchiveCheck {
             confirmBlock(height, loggedInputs.equals(local.getBlock()), "the Raft log");
             return true;
         }
-        requestedHeight = height;
-        transfers.request(TransferPurpose.TRANSFER_PURPOSE_CERTIFY, height, /* maxBlockCount= */ 1);
+        comparisons.putIfAbsent(height, new HashMap<>());
+        requestCertificate(height);
         return false;
     }
 
-    /** Takes a response with certificates. Throws as {@link #confirmBlocksUpTo} does. */
-    public void onResponse(TransferResponse response) {
+    /**
+     * Takes a response with certificates. Throws as {@link #confirmBlocksUpTo} does. The sender can have abandoned blocks too, so only
+     * a majority of the group decides, in which this replica counts for its own block.
+     */
+    public void onResponse(String senderId, TransferResponse response) {
         long height = response.getRequest().getFirstHeight();
-        if (height == requestedHeight && height > confirmedHeight && response.getBlocksCount() > 0) {
-            ArchivedBlock local = history.findBlock(height);
-            if (local != null) {
-                ByteString header = response.getBlocks(0).getCertificate().getHeader();
-                confirmBlock(height, header.equals(local.getCertificate().getHeader()), "another replica");
-            }
+        Map<String, Boolean> results = comparisons.get(height);
+        if (results == null || response.getBlocksCount() == 0) {
+            return;
         }
+        ArchivedBlock local = history.findBlock(height);
+        if (local == null) {
+            return;
+        }
+        ByteString header = response.getBlocks(0).getCertificate().getHeader();
+        boolean isNewSender =
+                results.put(senderId, header.equals(local.getCertificate().getHeader())) == null;
+        int equalCount = Collections.frequency(results.values(), true);
+        int majoritySize = Math.max(MIN_GROUP_SIZE, log.getStatus().voterIds().size()) / 2 + 1;
+        boolean isConfirmed = equalCount + 1 >= majoritySize;
+        if (isConfirmed || results.size() - equalCount >= majoritySize) {
+            confirmBlock(height, isConfirmed, "a majority of the replicas");
+            return;
+        }
+        transfers.rejectResponse(TransferPurpose.TRANSFER_PURPOSE_CERTIFY);
+        if (isNewSender) {
+            requestCertificate(height);
+        }
+    }
+
+    private void requestCertificate(long height) {
+        transfers.request(TransferPurpose.TRANSFER_PURPOSE_CERTIFY, height, /* maxBlockCount= */ 1);
     }
 
     private void confirmBlock(long height, boolean isEqual, String source) {
@@ -80,5 +109,6 @@ public final class InitialArchiveCheck {
                     + " move this data directory away, and start with an empty one");
         }
         confirmedHeight = height;
+        comparisons.keySet().removeIf(requestedHeight -> requestedHeight <= height);
     }
 }

@@ -10,9 +10,14 @@ import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
+import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive has a block of another history, with valid checksums and content. */
 class HistoryLinkTest extends ArchiveDamageScenario {
@@ -66,6 +71,36 @@ class HistoryLinkTest extends ArchiveDamageScenario {
                         .getCertificate()
                         .getHeader())
                 .isEqualTo(expected.getCertificate().getHeader());
+    }
+
+    /** The restored archive ends at {@link #FOREIGN_HEIGHT}, and the group is far enough ahead for a state transfer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aCorrectBackupIsAcceptedAlthoughOneOtherReplicaHasAForeignBlock(int foreignIndex) {
+        List<ArchivedBlock> backup = LongStream.rangeClosed(1, FOREIGN_HEIGHT)
+                .mapToObj(getReplica(0).getHistory()::readBlock)
+                .toList();
+        changeArchive(getReplica(foreignIndex), HistoryLinkTest::storeForeignBlock);
+        appendBlocks(600);
+        appendCheckpoint();
+        appendCheckpoint();
+
+        SimulatedReplica replica = getReplica(0);
+        Runnable restart = replica.beginOutage(SimulatedMachine::crash);
+        SimulatedStorage storage = replica.getMachine().getStorage();
+        storage.erase();
+        try (var archive = BlockArchive.open(storage.openDisk(BlockArchive.DIRECTORY_NAME))) {
+            archive.appendAll(backup);
+            archive.sync();
+        }
+        restart.run();
+        waitUntilReady(participant);
+
+        assertThat(replica.getHistory()
+                        .readBlock(FOREIGN_HEIGHT)
+                        .getCertificate()
+                        .getHeader())
+                .isEqualTo(backup.getLast().getCertificate().getHeader());
     }
 
     private void startScrub(SimulatedReplica replica) {
