@@ -75,7 +75,8 @@ class OffloadTest extends OffloadScenario {
                 () -> participant.getReplicas().stream()
                         .allMatch(replica -> replica.getStatus().getReady()
                                 && LongStream.rangeClosed(1, lastFullHeight).allMatch(replica.getHistory()::isOffloaded)
-                                && !listFiles(replica, ".log").contains(SEGMENT_NAME)),
+                                && listFiles(replica, ".log").stream()
+                                        .allMatch(name -> Long.parseLong(name.replaceAll("\\D", "")) > lastFullHeight)),
                 Duration.ofSeconds(60));
     }
 
