@@ -15,6 +15,9 @@ Both limits were gone, and a 40 MW pledge inside the outage was accepted. Both S
 | Let the server keep each limit that a put does not change | Putting the ceiling again is the documented way to lift the limits. An agent's step can also exceed a capacity that the admin lowers |
 | Return a request that changes nothing | There is none: a put at the current version lifts the limits, and one at an older version can be refused |
 
+**A gap in the first fix.** A model that tested it repeated the agents in another order than the sorted one. The guard took that for a change, but the server sorts the list, saw the same ceiling, and lifted the limits, through both SDKs.
+The guards now ignore the order of lists and the notation of times, and count no empty product as a change.
+
 **Cost.** A provisioning script that repeats an admin's terms gets an exception while an agent has lowered the resource. It must catch that, or compare the terms first.
 
-**Tests.** `ControlRoomCommandTest.liftsNoLimitOfAnAgentThroughTheSdk` and Python's `test_lifts_no_limit_of_an_agent_by_accident`.
+**Tests.** `ControlRoomCommandTest.liftsNoLimitOfAnAgentThroughTheSdk` and Python's `test_lifts_no_limit_of_an_agent_by_accident` and `test_takes_no_other_notation_of_the_ceiling_for_a_change`.

@@ -268,6 +268,17 @@ class ClientTest(unittest.TestCase):
         update = self.admin.prepare_resource_update(self.name, {"capacity_kw": 6})
         self.assertEqual(self.admin.put_resource(self.name, *update)["capacity_kw"], 6)
 
+    def test_takes_no_other_notation_of_the_ceiling_for_a_change(self) -> None:
+        period = {"start": "2099-01-01T01:00:00+01:00", "end": "2099-01-02T01:00:00+01:00"}
+        terms = {"agents": ["spare", self.name], "energy_budgets": [{"period": period, "energy_kwh": 9}]}
+        self.admin.put_resource(self.name, *self.admin.prepare_resource_update(self.name, terms))
+        lowered = {"energy_budgets": [{"period": period, "energy_kwh": 1}]}
+        self.agent.put_resource(self.name, *self.agent.prepare_resource_update(self.name, lowered))
+
+        for name, value in {**terms, "product": ""}.items():
+            with self.subTest(name), self.assertRaisesRegex(ValueError, "would also lift its agent's energy_budgets"):
+                self.admin.prepare_resource_update(self.name, {name: value})
+
     def test_sends_no_pledge_to_home_that_federation_file_lacks(self) -> None:
         round_id = self.open_round()
         document = json.loads(Path(self.federation_file).read_bytes())

@@ -4,13 +4,14 @@ import copy
 import secrets
 import ssl
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, cast
 from urllib.parse import quote, urlencode
 
 from ._membership import MembershipGuard
+from ._schedule_state import parse_millis
 from ._transport import Request, Transport
 from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
@@ -112,7 +113,8 @@ class Client:
             current = resource["ceiling"] if status["caller"]["role"] == "ADMIN" else resource
         terms = {key: value for key, value in current.items() if key in ResourceTerms.__annotations__}
         edited = {**terms, **changes}
-        _require_agent_limits_kept(resource, terms, edited)
+        if current is not resource:
+            _require_agent_limits_kept(resource, terms, edited)
         return cast(ResourceTerms, edited), resource["version"]
 
     def get_status(self) -> dict[str, Any]:
@@ -358,16 +360,39 @@ def _build_target(*segments: str, **query: str) -> str:
 def _require_agent_limits_kept(resource: Resource, editable: dict[str, Any], edited: dict[str, Any]) -> None:
     """An admin's put replaces all limits of the agent, unless it changes only other terms."""
     limit_names = ("capacity_kw", "schedule", "energy_budgets")
-    changed_names = {name for name in edited if (edited[name] or None) != (editable.get(name) or None)}
+    changed_names = {name for name in edited if _normalize_term(edited, name) != _normalize_term(editable, name)}
+    if not edited.get("product"):
+        # The server fills in its default, which may be the current product.
+        changed_names.discard("product")
     if changed_names and changed_names.isdisjoint(limit_names):
         return
     lifted_names = [
         name
         for name in limit_names
-        if name not in changed_names and (editable.get(name) or None) != (resource.get(name) or None)
+        if name not in changed_names and _normalize_term(editable, name) != _normalize_term(resource, name)
     ]
     if lifted_names:
         raise ValueError(
             f"this update of {resource['id']} would also lift its agent's {' and '.join(lifted_names)};"
             " to lift that, pass the whole terms to put_resource"
         )
+
+
+def _normalize_term(terms: Mapping[str, Any], name: str) -> object:
+    """Returns a value that is equal for all orders of a list, and for all notations of a time."""
+    value = terms.get(name)
+    if not value:
+        return None
+    match name:
+        case "agents":
+            return set(value)
+        case "schedule":
+            return {(_parse_window(step["window"]), step.get("capacity_kw") or 0) for step in value}
+        case "energy_budgets":
+            return {(_parse_window(budget["period"]), budget.get("energy_kwh") or 0) for budget in value}
+        case _:
+            return value
+
+
+def _parse_window(window: Window) -> tuple[int, int]:
+    return parse_millis(window["start"]), parse_millis(window["end"])

@@ -202,7 +202,7 @@ class ControlRoomCommandTest {
 
     @Test
     void liftsNoLimitOfAnAgentThroughTheSdk(@TempDir Path directory) throws IOException {
-        commands.succeed("resource put org-02:derated --capacity 40MW --zone north --agent derated");
+        commands.succeed("resource put org-02:derated --capacity 40MW --zone north --agent derated --agent spare");
         Path tokenFile = Files.writeString(
                 directory.resolve("token"), commands.succeed("token create org-02:derated --role agent"));
         commands.succeed("resource put org-02:derated --step +1h/1h=0MW --token-file " + tokenFile);
@@ -213,7 +213,10 @@ class ControlRoomCommandTest {
                 .setToken(cluster.getOrganization("org-02").adminToken())
                 .build()) {
             for (Consumer<ResourceTerms.Builder> change : List.<Consumer<ResourceTerms.Builder>>of(
-                    terms -> terms.setZone("north"), terms -> terms.setCapacityKw(50_000))) {
+                    terms -> terms.setZone("north"),
+                    terms -> terms.clearAgents().addAgents("spare").addAgents("derated"),
+                    ResourceTerms.Builder::clearProduct,
+                    terms -> terms.setCapacityKw(50_000))) {
                 assertThatThrownBy(() -> await(admin.prepareResourceUpdate("derated", change)))
                         .hasMessageContaining("would also lift its agent's schedule");
             }
