@@ -11,6 +11,7 @@
 
 SQLite's write-ahead log would fix the first two at once. It was not used, because a reader then needs to create files beside the index, so a copy on read-only storage would stop working.
 
+The first version of that message had the label `INVALID_ARGUMENT`, which a search for the verdict `INVALID` still matched, so it now has none.
 The shorter archive still gets exit status 1. The index keeps only its last header, so it cannot tell a shorter archive of its own history from one of another, and exit status 0 would claim that it had.
 
 **Cost.** A query prints nothing until it is complete, and a result above 64 MiB needs a writable temporary directory. A user who may not write the index still cannot read it between a killed update and the next one.

@@ -43,8 +43,8 @@ public record IndexedLog(BackupManifest manifest, ByteString headerHash, long ti
         long height = manifest.getHeight();
         if (height > lastHeight) {
             // The index keeps only its last header, so a shorter archive cannot be compared with it.
-            throw InputErrors.create("the index is ahead of the archive, which ends at height=" + lastHeight + ": "
-                    + describe() + "; nothing has changed, use an archive that reaches that height");
+            throw new IllegalArgumentException("the index is ahead of the archive, which ends at height=" + lastHeight
+                    + ": " + describe() + "; nothing has changed, use an archive that reaches that height");
         }
         if (height > 0
                 && !headerHash.equals(Hashes.hashHeader(

@@ -10,7 +10,6 @@ import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedHistory;
 import dev.troth.audit.ScriptedOrganization;
 import dev.troth.core.rules.Rules;
-import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.Window;
@@ -114,7 +113,7 @@ class HistoryIndexTest {
 
         assertThatThrownBy(() ->
                         HistoryIndexer.updateIndex(getFile(), VERSION_2.getFederation(), VERSION_2.a::readBlock, 8))
-                .isNotInstanceOf(VerificationException.class)
+                .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("the index is ahead");
     }
 
