@@ -12,14 +12,14 @@ stood down 45 s ahead, and 7 s before that time the controller still had 40 MW f
 ## Fix
 
 A stand-down within the next 5 minutes is a due change, unless the VEN has answered an event that has it. Having sent it is not enough, because that response may be lost;
-the [record of unanswered events](openadr-unanswered-replacement.md) tells the two apart. The withheld effect's own stand-down counts too.
+the [record of unanswered events](openadr-unanswered-replacement.md) tells the two apart. The withheld effect's own stand-down counts [only if it leaves no delivery](openadr-early-stand-down.md).
 
 A wrong guess: I expected a lost state file to hide the stand-down as well. It does not, because every effect then counts as newly issued.
 
 ## Tests
 
-`EventUpdateTest.sendsADueStandDownAlthoughAnotherEffectIsWithheld`, `keepsAWithheldEffectOnlyIfTheVenHasAnsweredTheStandDown` and `cancelsAWithheldEffectBeforeItsOwnStandDown`.
+`EventUpdateTest.sendsADueStandDownAlthoughAnotherEffectIsWithheld`, `keepsAWithheldEffectOnlyIfTheVenHasAnsweredTheStandDown` and `cancelsAWithheldEffectThatIsStoodDownBeforeItsStart`.
 
 ## Cost
 
-Argued: with a wrong federation file, a withheld effect is declined in one more case. If the stand-down is its own, it stops up to 5 minutes early, with notices, instead of up to one poll late.
+Argued: with a wrong federation file, a withheld effect is declined in one more case. If it is in delivery, it stops up to 5 minutes before the other effect's stand-down would have stopped it.

@@ -15,7 +15,7 @@ every 15 s, does so for an offline VEN too. The adapter has no metrics endpoint,
 The event's `vtnComment` gets `warning=REASON effect=ID`. A changed event needs a new `modificationNumber`, so a changed warning is numbered as a repeat:
 the content is the same, and an answer to an earlier number still counts. The VEN need not answer it, and nothing is declined.
 
-Warnings are not stored. A start reads the whole feed, and raises once the number of each event that ever had one, which also delivers a clearance from the downtime.
+The state file [has the warnings that were sent](openadr-restart-raises-number.md), so a start delivers a clearance from the downtime.
 
 My first version also sent `UNACKNOWLEDGED`. `OpenAdrTest` showed that an event which waits for its first poll then starts at the Unix time instead of 0, and the clearance
 would ask every slow controller for a second answer. That reason is now always logged, but sent only after another one.
@@ -29,4 +29,4 @@ Rejected by reasoning: a further signal, which a controller that does not know i
 
 ## Cost
 
-Argued, not measured: no further request to the organization, and one more distribution for each change of a warning. A controller that asks a person about every modification asks again.
+Argued, not measured: no further request to the organization, and one more distribution for each change of a warning. A controller that asks a person about every modification asks again, and one that [refuses it](openadr-refused-warning.md) is declined.

@@ -104,6 +104,11 @@ final class Confirmations {
         effects.forEach(effect -> requestsByEffectId.remove(effect.id()));
     }
 
+    void removeMovedEffects(List<CertifiedEffect> effects) {
+        effects.forEach(effect -> requestsByEffectId.computeIfPresent(
+                effect.id(), (_, request) -> request.cause == Cause.MOVED_EFFECT ? null : request));
+    }
+
     boolean containsEffectOf(Event event) {
         return event.effects().stream().anyMatch(effect -> requestsByEffectId.containsKey(effect.id()));
     }

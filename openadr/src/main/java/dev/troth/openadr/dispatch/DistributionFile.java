@@ -8,6 +8,7 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.openadr.dispatch.EffectSnapshot.Position;
 import dev.troth.proto.VenDistribution;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
@@ -43,7 +44,8 @@ final class DistributionFile {
             List.of(),
             Set.of(),
             Set.of(),
-            Set.of());
+            Set.of(),
+            Map.of());
 
     /** {@code position} is the {@link EffectSnapshot#getPosition} that {@code events} reflect. */
     record Contents(
@@ -58,7 +60,8 @@ final class DistributionFile {
             List<Event> unconfirmedOptOuts,
             Set<String> derivedIds,
             Set<String> unansweredIds,
-            Set<String> movedEffectIds) {
+            Set<String> movedEffectIds,
+            Map<String, WarningReason> warnings) {
         Contents withFormat(SignalFormat otherFormat) {
             return new Contents(
                     events,
@@ -72,7 +75,8 @@ final class DistributionFile {
                     unconfirmedOptOuts,
                     derivedIds,
                     unansweredIds,
-                    movedEffectIds);
+                    movedEffectIds,
+                    warnings);
         }
     }
 
@@ -133,7 +137,8 @@ final class DistributionFile {
                         decodeEvents(stored.getUnconfirmedOptOutsList()),
                         Set.copyOf(stored.getDerivedEventIdsList()),
                         Set.copyOf(stored.getUnansweredEventIdsList()),
-                        Set.copyOf(stored.getMovedEffectIdsList()));
+                        Set.copyOf(stored.getMovedEffectIdsList()),
+                        decodeWarnings(stored.getWarningsList()));
             }
         } catch (ApiException e) {
             LOGGER.error("Cannot read the last distribution, so it is derived from the log: {}", e.getMessage());
@@ -172,6 +177,10 @@ final class DistributionFile {
                         .setEventId(optOut.eventId())
                         .setModificationNumber(optOut.modificationNumber())
                         .setArrivedAtMillis(arrivalTime.isAfter(Instant.EPOCH) ? arrivalTime.toEpochMilli() : 0)));
+        contents.warnings()
+                .forEach((effectId, reason) -> distribution.addWarnings(VenDistribution.Warning.newBuilder()
+                        .setEffectId(effectId)
+                        .setReason(reason)));
         String temporaryName = fileName + ".tmp";
         try {
             Disk disk = new LocalDisk(directory);
@@ -213,6 +222,12 @@ final class DistributionFile {
                 new Opt(optOut.getEventId(), optOut.getModificationNumber(), false),
                 Instant.ofEpochMilli(optOut.getArrivedAtMillis())));
         return arrivalTimes;
+    }
+
+    private static Map<String, WarningReason> decodeWarnings(List<VenDistribution.Warning> warnings) {
+        Map<String, WarningReason> reasonsByEffectId = new LinkedHashMap<>();
+        warnings.forEach(warning -> reasonsByEffectId.put(warning.getEffectId(), warning.getReason()));
+        return reasonsByEffectId;
     }
 
     private static List<Event> decodeEvents(List<VenDistribution.Event> events) {

@@ -50,7 +50,7 @@ interface EffectLog {
 
     boolean isDeclined(String effectId);
 
-    /** Returns the effect's warning as of the last snapshot, {@code CLEARED} after one, or null if it never had one. */
+    /** Returns the effect's warning as of the last snapshot, or null if it has none. */
     @Nullable
     WarningReason findWarning(String effectId);
 

@@ -46,7 +46,8 @@ final class EffectWarnings {
 
     @Nullable
     WarningReason findReason(String effectId) {
-        return reasonsByEffectId.get(effectId);
+        WarningReason reason = reasonsByEffectId.get(effectId);
+        return reason == WarningReason.WARNING_REASON_CLEARED ? null : reason;
     }
 
     void removeEffect(String effectId) {

@@ -32,8 +32,8 @@ final class SentEvents {
     private final Set<String> unansweredIds;
     /** The acknowledged effects that moved from a cancelled event to one that the VEN has not answered since. */
     private final Set<String> movedEffectIds;
-    /** The warnings of the last distribution, by effect id. Empty at a start, so that each is sent again. */
-    private final Map<String, WarningReason> sentWarnings = new HashMap<>();
+    /** The warnings of the last distribution, by effect id. */
+    private final Map<String, WarningReason> sentWarnings;
 
     /** Excludes the cancellations that the VEN has answered. */
     private Map<String, Event> eventsById;
@@ -53,6 +53,7 @@ final class SentEvents {
         this.derivedIds = new HashSet<>(stored.derivedIds());
         this.unansweredIds = new HashSet<>(stored.unansweredIds());
         this.movedEffectIds = new HashSet<>(stored.movedEffectIds());
+        this.sentWarnings = new HashMap<>(stored.warnings());
         this.eventsReadAt = stored.eventsReadAt();
         this.position = stored.position();
         this.sentFormat = stored.format();
@@ -75,7 +76,8 @@ final class SentEvents {
                 confirmations.listOptOuts(),
                 Set.copyOf(derivedIds),
                 Set.copyOf(unansweredIds),
-                Set.copyOf(movedEffectIds));
+                Set.copyOf(movedEffectIds),
+                Map.copyOf(sentWarnings));
     }
 
     /** Any thread may call it. */
@@ -202,6 +204,12 @@ final class SentEvents {
         unansweredIds.remove(version.id());
         version.effects().forEach(effect -> movedEffectIds.remove(effect.id()));
         confirmations.removeEffects(version.effects());
+    }
+
+    /** Records an answer to {@code current} whose number only the log explains, as after a restart. */
+    void recordUnmatchedAnswer(Event current) {
+        current.effects().forEach(effect -> movedEffectIds.remove(effect.id()));
+        confirmations.removeMovedEffects(current.effects());
     }
 
     /** Returns whether the VEN has answered an uncancelled event that has {@code effect}, with the same stand-down. */

@@ -5,7 +5,6 @@ import dev.troth.openadr.dispatch.Confirmations.Cause;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.RespondToEffectRequest;
-import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Path;
@@ -169,7 +168,6 @@ public final class VenSession {
         }
         return event.effects().stream()
                 .flatMap(effect -> Stream.ofNullable(log.findWarning(effect.id()))
-                        .filter(reason -> reason != WarningReason.WARNING_REASON_CLEARED)
                         .map(reason -> "warning=" + EffectWarnings.formatReason(reason) + " effect=" + effect.id()))
                 .toList();
     }
@@ -274,6 +272,11 @@ public final class VenSession {
                 sentEvents.removeCancellation(event.id());
             }
             return Reply.OK;
+        }
+        if (sent.isEmpty()) {
+            synchronized (this) {
+                sentEvents.recordUnmatchedAnswer(event);
+            }
         }
         return logOpt(opt, event.withoutEndedEffects(now).effects());
     }

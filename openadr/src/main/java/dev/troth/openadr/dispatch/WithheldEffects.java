@@ -96,11 +96,15 @@ final class WithheldEffects {
                 || hasDueStandDown(currentEvents, now);
     }
 
-    /** A stand-down is neither an issue nor a decline, so {@link EffectLog#listChangedEffects} omits it. */
+    /**
+     * A stand-down is neither an issue nor a decline, so {@link EffectLog#listChangedEffects} omits it. A withheld effect's own
+     * counts only if it leaves no delivery, because the decline would otherwise stop the plant before the ordered time.
+     */
     private boolean hasDueStandDown(Collection<Event> currentEvents, Instant now) {
         return Stream.concat(
                         currentEvents.stream().flatMap(event -> event.effects().stream()),
-                        listHeldEffects(now).stream())
+                        listHeldEffects(now).stream()
+                                .filter(effect -> effect.deliveryEnd().equals(effect.start())))
                 .filter(effect -> effect.endsEarly() && effect.end().isAfter(now))
                 .filter(effect -> effect.deliveryEnd().isBefore(now.plus(VenSession.CHANGE_LEAD_TIME)))
                 .anyMatch(effect -> !sentEvents.hasAnsweredEventWith(effect));

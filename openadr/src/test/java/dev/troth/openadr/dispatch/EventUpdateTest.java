@@ -69,6 +69,30 @@ class EventUpdateTest {
         assertThat(session.formatWarnings(cleared)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheNumberAtARestartIfTheWarningIsUnchanged(boolean isCleared) {
+        log.addWarning("a", WarningReason.WARNING_REASON_TARGET_AT_RISK);
+        Event sent = pollCurrentEvent();
+        if (isCleared) {
+            log.addWarning("a", WarningReason.WARNING_REASON_CLEARED);
+            sent = pollCurrentEvent();
+        }
+        log.time = toInstant(70);
+        session = createSession();
+
+        assertThat(pollCurrentEvent()).isEqualTo(sent);
+        assertThat(session.formatWarnings(sent)).hasSize(isCleared ? 0 : 1);
+    }
+
+    @Test
+    void keepsTheNumberIfAWarningIsClearedBeforeItIsSent() {
+        log.addWarning("a", WarningReason.WARNING_REASON_TARGET_AT_RISK);
+        log.addWarning("a", WarningReason.WARNING_REASON_CLEARED);
+
+        assertThat(session.distributeEvents().getFirst().modificationNumber()).isZero();
+    }
+
     @Test
     void keepsTheNumberIfTheOnlyWarningIsUnacknowledged() {
         log.addWarning("a", WarningReason.WARNING_REASON_UNACKNOWLEDGED);
@@ -126,10 +150,26 @@ class EventUpdateTest {
     }
 
     @Test
-    void cancelsAWithheldEffectBeforeItsOwnStandDown() {
+    void cancelsAWithheldEffectThatIsStoodDownBeforeItsStart() {
+        log.scheduleStandDown("a", 60);
+        restartWithWithheldEffect(0);
+        log.time = toInstant(56);
+
+        assertThat(session.distributeEvents())
+                .extracting(Event::id, Event::cancelled)
+                .containsExactly(tuple("a", true));
+    }
+
+    @Test
+    void keepsAWithheldEffectInDeliveryUntilItsOwnStandDown() {
         log.scheduleStandDown("a", 90);
         restartWithWithheldEffect(0);
-        log.time = toInstant(86);
+        log.time = toInstant(89);
+        assertThatThrownBy(session::pollEvents).isInstanceOf(ApiException.class);
+        assertThat(log.isDeclined("a")).isFalse();
+
+        log.time = toInstant(90);
+        log.declineEffect("a");
 
         assertThat(session.distributeEvents())
                 .extracting(Event::id, Event::cancelled)
@@ -181,6 +221,19 @@ class EventUpdateTest {
     }
 
     @Test
+    void keepsAMovedEffectWhoseFirstNumberIsAnsweredAfterARestart() {
+        Event replacement = replaceEvent();
+        pollUntil(log.time.plusSeconds(45));
+        session = createSession();
+        assertThat(pollCurrentEvent().modificationNumber()).isGreaterThan(replacement.modificationNumber());
+
+        answerEvent(replacement, true);
+        pollUntil(toInstant(70));
+
+        assertThat(log.isDeclined("a")).isFalse();
+    }
+
+    @Test
     void keepsTheAcknowledgementOfAMovedEffectThatEndsBeforeTheTimeout() {
         log.time = toInstant(118);
         replaceEvent();
@@ -188,6 +241,20 @@ class EventUpdateTest {
         pollUntil(toInstant(130));
 
         assertThat(log.isDeclined("a")).isFalse();
+    }
+
+    /** The VEN refuses every modification of an active event. Expected: {@code a} stays acknowledged. */
+    @Test
+    @Tag("known-issue")
+    void declinesAnEffectInDeliveryIfTheVenRefusesAWarningsModification() {
+        log.time = toInstant(70);
+        Event accepted = pollCurrentEvent();
+        log.addWarning("a", WarningReason.WARNING_REASON_TARGET_AT_RISK);
+        Event warned = pollCurrentEvent();
+
+        answerEvent(warned, /* optIn= */ warned.equals(accepted));
+
+        assertThat(log.isDeclined("a")).isTrue();
     }
 
     /** Expected: the next modification of {@code a}, which never had the declined effect. */
