@@ -92,11 +92,27 @@ class UpgradeCheck:
 
     def write_old_files(self) -> None:
         open_round(self.cluster, OLD_ROUND, time.time() + 6, FIRST_IDS, target_kw=2)
-        self.pledge_all(OLD_ROUND, ["org-02:old", "org-03:old"])
-        self.require_finalized(OLD_ROUND, "org-02:old")
+        pledge_ids = ["org-02:old", "org-03:old"]
+        self.pledge_all(OLD_ROUND, pledge_ids)
+        for pledge_id in pledge_ids:
+            self.require_finalized(OLD_ROUND, pledge_id)
+            # From rules version 4, an unacknowledged effect adds an event to the round's log after the export.
+            self.acknowledge_effect(OLD_ROUND, pledge_id)
         self.old.run_command("audit", "export", OLD_ROUND, "--dir", self.cluster.directory, "--output", self.bundle)
         for file, path in zip(self.receipts, ("/pledges/old", ""), strict=True):
             file.write_text(json.dumps(self.cluster.call_api("org-02", "GET", f"/rounds/{OLD_ROUND}{path}")))
+
+    def acknowledge_effect(self, round_id: str, effect_id: str) -> None:
+        """Returns when the round's home has logged the acknowledgement."""
+        self.cluster.call_api(
+            get_owner(effect_id), "PUT", f"/effects/{effect_id}/response", {"response": "ACKNOWLEDGED"}
+        )
+
+        def is_acknowledged() -> bool:
+            pledges = self.cluster.read_round(round_id)["pledges"]
+            return any(pledge["id"] == effect_id and pledge.get("effect_response") for pledge in pledges)
+
+        wait_until(is_acknowledged, f"{round_id} shows the acknowledgement of {effect_id}")
 
     def create_unfinished_rounds(self, open_deadline: float) -> None:
         audience = list(self.cluster.organizations)
