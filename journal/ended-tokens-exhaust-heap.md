@@ -35,4 +35,4 @@ Charging the admin's one token made `SmallHeapTest` refuse its first round, so t
 **Cost** (argued). One more row for each token. A few reads of the store for each registration, and one for a caller that is not cached.
 
 **A regression of the first version.** The cache kept no misses, so every command of a caller without a row read the store: 1,004 reads in `LargeRowTest.executesRepeatsOfOpenRoundWithOneReadOfEachRow`.
-It now keeps misses too. That test expects 5 reads in place of 4, because the token's row is no longer resident from the start.
+Caching every miss fixed that, and failed `HeapChargeTest`, whose 2,000 agents have no rows. It now remembers only the last miss. That test expects 5 reads in place of 4, because the token's row is no longer resident from the start.

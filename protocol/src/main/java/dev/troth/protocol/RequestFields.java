@@ -5,8 +5,8 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.troth.proto.Command;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.OptionsProto;
-import dev.troth.protocol.json.InputErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,8 +35,11 @@ public final class RequestFields {
     public static void requireKnownFields(Message message) {
         Map<Integer, ?> unknownFields = message.getUnknownFields().asMap();
         if (!unknownFields.isEmpty()) {
-            throw InputErrors.create(message.getDescriptorForType().getName() + " has the unknown field number "
-                    + unknownFields.keySet().iterator().next() + "; this replica's release is older than the client's");
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                    message.getDescriptorForType().getName() + " has the unknown field number "
+                            + unknownFields.keySet().iterator().next()
+                            + "; this replica's release is older than the client's");
         }
         message.getAllFields().forEach((field, fieldValue) -> {
             for (Object value : listValues(fieldValue)) {
@@ -44,7 +47,9 @@ public final class RequestFields {
                     requireKnownFields(nested);
                 } else if (value instanceof EnumValueDescriptor constant
                         && constant.getType().findValueByNumber(constant.getNumber()) == null) {
-                    throw InputErrors.create(field.getName() + " has the unknown value " + constant.getNumber());
+                    throw ApiErrors.createException(
+                            ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+                            field.getName() + " has the unknown value " + constant.getNumber());
                 }
             }
         });

@@ -8,7 +8,6 @@ import dev.troth.proto.TokenRow;
 import dev.troth.proto.TokenSecretRow;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,10 +26,13 @@ final class TokenRows {
     private final SequencedMap<String, TokenRow> unstoredRows = new LinkedHashMap<>();
 
     private final Set<ByteString> unstoredHashes = new HashSet<>();
-    /** By name, the least recently used first. An empty row stands for a name that has no token. */
+    /** By name, the least recently used first. */
     private final SequencedMap<String, TokenRow> cachedRows = new LinkedHashMap<>();
     /** Of the tokens that were registered before rules version 5, and so have no {@link TokenSecretRow}. */
     private final HashPrefixSet unindexedHashes = new HashPrefixSet();
+
+    /** Saves a read for each further command of a batch whose caller has no row. */
+    private @Nullable String lastAbsentName;
 
     /** {@code visitor} gets each stored row. */
     TokenRows(StateReader store, Consumer<TokenRow> visitor) {
@@ -48,15 +50,18 @@ final class TokenRows {
             return row;
         }
         row = cachedRows.get(name);
+        if (row == null && !name.equals(lastAbsentName)) {
+            row = Table.TOKEN.findRow(store, TokenRow.parser(), name);
+        }
         if (row == null) {
-            row = Objects.requireNonNullElse(
-                    Table.TOKEN.findRow(store, TokenRow.parser(), name), TokenRow.getDefaultInstance());
+            lastAbsentName = name;
+            return null;
         }
         cachedRows.putLast(name, row);
         if (cachedRows.size() > MAX_CACHED_COUNT) {
             cachedRows.pollFirstEntry();
         }
-        return row.hasRegistration() ? row : null;
+        return row;
     }
 
     /** Scans all tokens if one that has no {@link TokenSecretRow} may have the secret. */
@@ -80,6 +85,7 @@ final class TokenRows {
         evictStoredRows();
         String name = row.getRegistration().getHolder().getTokenName();
         cachedRows.remove(name);
+        lastAbsentName = null;
         unstoredRows.putLast(name, row);
         unstoredHashes.add(row.getRegistration().getSecretHash());
         addIfUnindexed(row);
