@@ -17,105 +17,132 @@
 
 ## Conditions and caps
 
-[cap-beside-a-slow-participant](cap-beside-a-slow-participant.md), [cap-expires-round](cap-expires-round.md),
-[cap-rule-misses-subset](cap-rule-misses-subset.md), [cap-selection](cap-selection.md), [cap-skips-own-pledge](cap-skips-own-pledge.md),
-[condition-on-withdrawn-replacement](condition-on-withdrawn-replacement.md), [condition-solver](condition-solver.md),
-[home-outage-inverts-merit-order](home-outage-inverts-merit-order.md)
+[abort-omits-taken-capacity](abort-omits-taken-capacity.md), [cap-beside-a-slow-participant](cap-beside-a-slow-participant.md),
+[cap-calls-most-expensive-pledges](cap-calls-most-expensive-pledges.md), [cap-expires-round](cap-expires-round.md),
+[cap-expires-round-with-short-decide-by](cap-expires-round-with-short-decide-by.md), [cap-rule-misses-subset](cap-rule-misses-subset.md),
+[cap-selection](cap-selection.md), [cap-skips-own-pledge](cap-skips-own-pledge.md), [condition-on-withdrawn-replacement](condition-on-withdrawn-replacement.md),
+[condition-solver](condition-solver.md), [earlier-loss-uses-up-standby-wait](earlier-loss-uses-up-standby-wait.md),
+[home-outage-inverts-merit-order](home-outage-inverts-merit-order.md), [max-kw-aborts-a-round-that-fits](max-kw-aborts-a-round-that-fits.md),
+[standby-call-misses-the-target](standby-call-misses-the-target.md), [standby-rests-on-overdue-owner](standby-rests-on-overdue-owner.md),
+[standby-wait-passes-the-start](standby-wait-passes-the-start.md)
 
 ## Resources and escrow
 
-[admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md), [discarded-energy-locks](discarded-energy-locks.md),
-[device-fleets](device-fleets.md), [energy-history](energy-history.md), [escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [grants](grants.md),
-[retirement](retirement.md), [resource-ceiling](resource-ceiling.md), [stale-admin-put](stale-admin-put.md),
-[unused-budget-blocks-round](unused-budget-blocks-round.md)
+[admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md),
+[departure-waits-for-uncommitted-window](departure-waits-for-uncommitted-window.md), [device-fleets](device-fleets.md),
+[discarded-energy-locks](discarded-energy-locks.md), [empty-grant-blocks-deletion](empty-grant-blocks-deletion.md), [energy-history](energy-history.md),
+[escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [firm-pledge-displaces-shared-pledge](firm-pledge-displaces-shared-pledge.md),
+[grants](grants.md), [resource-ceiling](resource-ceiling.md), [resource-view-contradicts-write](resource-view-contradicts-write.md),
+[retirement](retirement.md), [stale-admin-put](stale-admin-put.md), [unused-budget-blocks-round](unused-budget-blocks-round.md)
 
 ## Effects and notices
 
+[acknowledgement-deadline-after-the-stand-down-limit](acknowledgement-deadline-after-the-stand-down-limit.md),
+[active-effects-omit-stand-down](active-effects-omit-stand-down.md), [called-notice-overstates-remaining-kw](called-notice-overstates-remaining-kw.md),
 [decline-blocked-by-pending-change](decline-blocked-by-pending-change.md), [declines-and-notices](declines-and-notices.md),
 [deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
 [deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
 [effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md),
 [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md), [effects-overstated-remaining-power](effects-overstated-remaining-power.md),
-[last-message-can-be-lost](last-message-can-be-lost.md), [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md)
+[former-agent-never-told-to-stop](former-agent-never-told-to-stop.md), [last-message-can-be-lost](last-message-can-be-lost.md),
+[outage-after-a-stand-down](outage-after-a-stand-down.md), [outage-leaves-pledges](outage-leaves-pledges.md),
+[responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
+[unreachable-owners](unreachable-owners.md), [warning-ahead-of-its-notice](warning-ahead-of-its-notice.md), [warnings-by-default](warnings-by-default.md)
 
 ## Replication
 
 [alternating-leaders](alternating-leaders.md), [blocked-log-output](blocked-log-output.md), [catch-up-over-narrow-link](catch-up-over-narrow-link.md),
 [early-commit](early-commit.md), [early-voter-commit-loses-a-block](early-voter-commit-loses-a-block.md),
-[election-over-long-round-trip](election-over-long-round-trip.md), [handovers-on-equal-links](handovers-on-equal-links.md),
-[lagging-follower-is-ready](lagging-follower-is-ready.md), [leader-failover](leader-failover.md), [leader-uplink](leader-uplink.md),
-[lossy-leader](lossy-leader.md), [microraft-integration](microraft-integration.md), [narrow-leader-link](narrow-leader-link.md),
-[probe-decreases-commit-index](probe-decreases-commit-index.md), [queued-route](queued-route.md), [reads-through-the-leader](reads-through-the-leader.md),
-[replica-health](replica-health.md),
-[replica-pipeline](replica-pipeline.md), [snapshot-over-long-round-trip](snapshot-over-long-round-trip.md),
-[stale-rejection-logs-an-error](stale-rejection-logs-an-error.md), [stalled-disk-readiness](stalled-disk-readiness.md),
-[stalled-leader-store](stalled-leader-store.md), [sudden-round-trip-increase](sudden-round-trip-increase.md), [uncertified-stall](uncertified-stall.md)
+[election-over-long-round-trip](election-over-long-round-trip.md), [false-rebuild-after-state-transfer](false-rebuild-after-state-transfer.md),
+[handovers-on-equal-links](handovers-on-equal-links.md), [lagging-follower-is-ready](lagging-follower-is-ready.md), [leader-failover](leader-failover.md),
+[leader-uplink](leader-uplink.md), [lossy-leader](lossy-leader.md), [microraft-integration](microraft-integration.md),
+[narrow-leader-link](narrow-leader-link.md), [probe-decreases-commit-index](probe-decreases-commit-index.md), [queued-route](queued-route.md),
+[reads-through-the-leader](reads-through-the-leader.md), [replica-health](replica-health.md), [replica-pipeline](replica-pipeline.md),
+[restart-loop-stalls-sources](restart-loop-stalls-sources.md), [snapshot-over-long-round-trip](snapshot-over-long-round-trip.md),
+[source-restart-during-state-transfer](source-restart-during-state-transfer.md), [stale-rejection-logs-an-error](stale-rejection-logs-an-error.md),
+[stalled-disk-readiness](stalled-disk-readiness.md), [stalled-leader-store](stalled-leader-store.md),
+[sudden-round-trip-increase](sudden-round-trip-increase.md), [uncertified-stall](uncertified-stall.md)
 
 ## Storage and backups
 
 [abandoned-archive-repair](abandoned-archive-repair.md), [altered-backup](altered-backup.md), [archive-read-error](archive-read-error.md),
-[archive-scrub](archive-scrub.md), [block-archive](block-archive.md), [block-transfer](block-transfer.md), [certified-formats](certified-formats.md),
+[archive-scrub](archive-scrub.md), [block-archive](block-archive.md), [block-discarded-before-spare-copy](block-discarded-before-spare-copy.md),
+[block-transfer](block-transfer.md), [certified-formats](certified-formats.md), [correct-backup-halted](correct-backup-halted.md),
 [damaged-last-log-record](damaged-last-log-record.md), [deleted-archive-segment](deleted-archive-segment.md),
 [deleted-spare-directory](deleted-spare-directory.md), [failed-archive-sync](failed-archive-sync.md), [failed-backup-sync](failed-backup-sync.md),
-[failed-log-sync](failed-log-sync.md), [history-storage](history-storage.md), [interrupted-restore](interrupted-restore.md), [last-certificate-damaged](last-certificate-damaged.md),
-[log-scrub-halt](log-scrub-halt.md), [name-index](name-index.md), [overlapping-backups](overlapping-backups.md), [raft-log-store](raft-log-store.md),
-[read-outlasts-timeout](read-outlasts-timeout.md), [rebuilt-replica-readiness](rebuilt-replica-readiness.md), [restored-majority](restored-majority.md),
-[slow-archive-stalls-stream](slow-archive-stalls-stream.md), [slow-syncs-at-new-segment](slow-syncs-at-new-segment.md),
-[snapshot-drops-unarchived-blocks](snapshot-drops-unarchived-blocks.md), [state-digest](state-digest.md), [state-store](state-store.md),
-[state-transfer](state-transfer.md), [two-hops-one-sync](two-hops-one-sync.md), [unnoticed-archive-damage](unnoticed-archive-damage.md),
-[unnoticed-log-damage](unnoticed-log-damage.md), [unreadable-state-files](unreadable-state-files.md)
+[failed-log-sync](failed-log-sync.md), [history-storage](history-storage.md), [interrupted-restore](interrupted-restore.md),
+[last-certificate-damaged](last-certificate-damaged.md), [log-scrub-halt](log-scrub-halt.md), [lost-block-starved-repairs](lost-block-starved-repairs.md),
+[name-index](name-index.md), [needed-block-repaired-last](needed-block-repaired-last.md), [overlapping-backups](overlapping-backups.md),
+[raft-log-store](raft-log-store.md), [read-outlasts-timeout](read-outlasts-timeout.md), [rebuilt-replica-readiness](rebuilt-replica-readiness.md),
+[restored-abandoned-blocks](restored-abandoned-blocks.md), [restored-majority](restored-majority.md),
+[restored-segment-not-adopted](restored-segment-not-adopted.md), [scrub-leaked-direct-memory](scrub-leaked-direct-memory.md),
+[scrub-passed-with-one-store](scrub-passed-with-one-store.md), [scrub-races-log-retirement](scrub-races-log-retirement.md),
+[scrub-skipped-state-store](scrub-skipped-state-store.md), [slow-archive-stalls-stream](slow-archive-stalls-stream.md),
+[slow-syncs-at-new-segment](slow-syncs-at-new-segment.md), [snapshot-drops-unarchived-blocks](snapshot-drops-unarchived-blocks.md),
+[spare-copies-deleted-too-early](spare-copies-deleted-too-early.md), [spare-copies-fill-the-disk](spare-copies-fill-the-disk.md),
+[state-digest](state-digest.md), [state-store](state-store.md), [state-transfer](state-transfer.md), [stores-refused-uploads](stores-refused-uploads.md),
+[two-hops-one-sync](two-hops-one-sync.md), [unnoticed-archive-damage](unnoticed-archive-damage.md), [unnoticed-log-damage](unnoticed-log-damage.md),
+[unreadable-state-files](unreadable-state-files.md)
 
 ## Membership and disk declarations
 
-[add-ignores-replaces](add-ignores-replaces.md), [copied-cluster-directory](copied-cluster-directory.md),
-[corrected-address-stops-replica](corrected-address-stops-replica.md), [damaged-owner-file](damaged-owner-file.md),
-[declaration-beside-a-survivor](declaration-beside-a-survivor.md), [declaration-disk-error](declaration-disk-error.md),
-[declaration-of-a-cut-log](declaration-of-a-cut-log.md), [first-launch-record-ignores-home](first-launch-record-ignores-home.md),
-[lost-log-halt](lost-log-halt.md), [malformed-member-address](malformed-member-address.md), [peer-refuses-readded-replicas](peer-refuses-readded-replicas.md),
+[add-accepts-recreated-replica](add-accepts-recreated-replica.md), [add-ignores-replaces](add-ignores-replaces.md),
+[copied-cluster-directory](copied-cluster-directory.md), [corrected-address-stops-replica](corrected-address-stops-replica.md),
+[damaged-owner-file](damaged-owner-file.md), [declaration-beside-a-survivor](declaration-beside-a-survivor.md),
+[declaration-disk-error](declaration-disk-error.md), [declaration-of-a-cut-log](declaration-of-a-cut-log.md),
+[first-launch-record-ignores-home](first-launch-record-ignores-home.md), [lost-log-halt](lost-log-halt.md),
+[malformed-member-address](malformed-member-address.md), [peer-refuses-readded-replicas](peer-refuses-readded-replicas.md),
 [removal-before-blocks-are-copied](removal-before-blocks-are-copied.md), [replacement-crash](replacement-crash.md),
 [replayed-declaration](replayed-declaration.md), [replica-ignores-returned-members](replica-ignores-returned-members.md),
 [replica-recovery](replica-recovery.md), [restart-beside-a-dead-member](restart-beside-a-dead-member.md),
 [rollback-halt-after-restart](rollback-halt-after-restart.md), [rollback-with-equal-message-count](rollback-with-equal-message-count.md),
 [second-first-start](second-first-start.md), [shared-membership-directory](shared-membership-directory.md),
+[site-recovery-waits-for-removed-replica](site-recovery-waits-for-removed-replica.md),
 [snapshot-beside-a-removed-dead-member](snapshot-beside-a-removed-dead-member.md), [stale-groups](stale-groups.md),
 [unfilled-disk-counted-as-kept](unfilled-disk-counted-as-kept.md), [unlogged-declaration](unlogged-declaration.md),
 [unused-first-start-permit](unused-first-start-permit.md)
 
 ## Clocks
 
-[clock-behind-certificates](clock-behind-certificates.md), [clock-source-jump](clock-source-jump.md), [drifting-clock](drifting-clock.md),
-[frozen-follower-clock](frozen-follower-clock.md), [frozen-leader-clocks](frozen-leader-clocks.md), [group-clock](group-clock.md),
-[leader-without-confirmed-time](leader-without-confirmed-time.md), [samples-over-long-round-trip](samples-over-long-round-trip.md),
-[suspended-group](suspended-group.md)
+[backlog-as-clock-skew](backlog-as-clock-skew.md), [clock-behind-certificates](clock-behind-certificates.md), [clock-source-jump](clock-source-jump.md),
+[drifting-clock](drifting-clock.md), [frozen-follower-clock](frozen-follower-clock.md), [frozen-leader-clocks](frozen-leader-clocks.md),
+[group-clock](group-clock.md), [leader-without-confirmed-time](leader-without-confirmed-time.md), [one-clock-decided-answers](one-clock-decided-answers.md),
+[samples-over-long-round-trip](samples-over-long-round-trip.md), [suspended-group](suspended-group.md)
 
 ## Links between organizations
 
-[admission-after-replacements](admission-after-replacements.md), [backlog-on-narrow-link](backlog-on-narrow-link.md),
-[distant-peer-unreachable](distant-peer-unreachable.md), [hosts-with-several-addresses](hosts-with-several-addresses.md),
-[idle-relay-unknown](idle-relay-unknown.md), [oversized-vote-batch](oversized-vote-batch.md), [peer-flow-control](peer-flow-control.md),
-[peer-links](peer-links.md), [peer-misses-replacements](peer-misses-replacements.md), [relay-on-delayed-link](relay-on-delayed-link.md),
-[relay-on-narrow-link](relay-on-narrow-link.md), [relay-with-one-replica](relay-with-one-replica.md), [stream-on-delayed-link](stream-on-delayed-link.md)
+[admission-after-replacements](admission-after-replacements.md), [answers-after-retirement](answers-after-retirement.md),
+[backlog-on-narrow-link](backlog-on-narrow-link.md), [distant-peer-unreachable](distant-peer-unreachable.md),
+[empty-replica-confirms-leader](empty-replica-confirms-leader.md), [hosts-with-several-addresses](hosts-with-several-addresses.md),
+[idle-relay-unknown](idle-relay-unknown.md), [key-change-during-retirement](key-change-during-retirement.md),
+[large-packet-black-hole](large-packet-black-hole.md), [oversized-vote-batch](oversized-vote-batch.md), [peer-flow-control](peer-flow-control.md),
+[peer-links](peer-links.md), [peer-misses-replacements](peer-misses-replacements.md), [proxied-relay](proxied-relay.md),
+[relay-on-delayed-link](relay-on-delayed-link.md), [relay-on-narrow-link](relay-on-narrow-link.md), [relay-with-one-replica](relay-with-one-replica.md),
+[stopped-home-reachable](stopped-home-reachable.md), [stream-on-delayed-link](stream-on-delayed-link.md)
 
 ## Keys, tokens and access
 
 [agent-scope](agent-scope.md), [certificate-expiry-unannounced](certificate-expiry-unannounced.md),
 [condition-inputs-in-a-receipt](condition-inputs-in-a-receipt.md), [declaration-after-token-rotation](declaration-after-token-rotation.md),
-[declaration-with-invented-token](declaration-with-invented-token.md), [errors-disclose-pledges](errors-disclose-pledges.md),
-[forgery-with-a-majority-of-keys](forgery-with-a-majority-of-keys.md), [fork-across-key-rotation](fork-across-key-rotation.md),
-[key-epoch-durability](key-epoch-durability.md), [lagging-replica-confirms-key-set](lagging-replica-confirms-key-set.md),
-[lost-token-secret](lost-token-secret.md), [peer-authentication](peer-authentication.md), [readded-replica-retired-key](readded-replica-retired-key.md),
-[relay-encryption](relay-encryption.md), [retired-keys-halt](retired-keys-halt.md),
-[retired-keys-halt-restarting-replica](retired-keys-halt-restarting-replica.md), [revoked-token-admits-organization](revoked-token-admits-organization.md),
-[revoked-token-recreated](revoked-token-recreated.md), [rollback-after-key-rotation](rollback-after-key-rotation.md),
-[stray-file-among-signing-keys](stray-file-among-signing-keys.md), [suspended-token-lease](suspended-token-lease.md),
-[tls-renewal-checks](tls-renewal-checks.md), [token-expiry](token-expiry.md), [token-lease](token-lease.md)
+[declaration-with-invented-token](declaration-with-invented-token.md), [ended-tokens-exhaust-heap](ended-tokens-exhaust-heap.md),
+[errors-disclose-pledges](errors-disclose-pledges.md), [expired-token-declares-disk](expired-token-declares-disk.md),
+[expiring-token-creates-permanent-token](expiring-token-creates-permanent-token.md), [forgery-with-a-majority-of-keys](forgery-with-a-majority-of-keys.md),
+[fork-across-key-rotation](fork-across-key-rotation.md), [key-epoch-durability](key-epoch-durability.md),
+[lagging-replica-confirms-key-set](lagging-replica-confirms-key-set.md), [lost-token-secret](lost-token-secret.md),
+[peer-authentication](peer-authentication.md), [readded-replica-retired-key](readded-replica-retired-key.md), [relay-encryption](relay-encryption.md),
+[retired-keys-halt](retired-keys-halt.md), [retired-keys-halt-restarting-replica](retired-keys-halt-restarting-replica.md),
+[revoked-token-admits-organization](revoked-token-admits-organization.md), [revoked-token-recreated](revoked-token-recreated.md),
+[rollback-after-key-rotation](rollback-after-key-rotation.md), [stray-file-among-signing-keys](stray-file-among-signing-keys.md),
+[suspended-token-lease](suspended-token-lease.md), [tls-renewal-checks](tls-renewal-checks.md), [token-expiry](token-expiry.md), [token-lease](token-lease.md),
+[token-sent-to-another-organization](token-sent-to-another-organization.md), [verify-keys-stale-status](verify-keys-stale-status.md)
 
 ## The API
 
 [abandoned-puts](abandoned-puts.md), [api-service](api-service.md), [bare-http-errors](bare-http-errors.md), [definite-errors](definite-errors.md),
-[definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [feed-at-a-deadline](feed-at-a-deadline.md),
-[http-1-0-refused](http-1-0-refused.md), [http2-writability](http2-writability.md), [idle-connections](idle-connections.md),
-[outcome-stream](outcome-stream.md), [reads-and-the-fold](reads-and-the-fold.md), [round-feed](round-feed.md),
+[definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [effect-page-without-byte-limit](effect-page-without-byte-limit.md),
+[feed-at-a-deadline](feed-at-a-deadline.md), [http-1-0-refused](http-1-0-refused.md), [http2-writability](http2-writability.md),
+[idle-connections](idle-connections.md), [outage-burst-blocks-reads](outage-burst-blocks-reads.md), [outcome-stream](outcome-stream.md),
+[reads-and-the-fold](reads-and-the-fold.md), [resource-checks-block-reads](resource-checks-block-reads.md), [round-feed](round-feed.md),
 [round-feed-relative-start](round-feed-relative-start.md), [stale-read-after-a-pause](stale-read-after-a-pause.md),
 [stale-withdrawal-answer](stale-withdrawal-answer.md), [stream-starves-healthy-home](stream-starves-healthy-home.md),
 [stream-unreadable-pledge](stream-unreadable-pledge.md)
@@ -130,68 +157,91 @@
 
 ## Upgrades
 
-[agent-grants-lost-in-upgrade](agent-grants-lost-in-upgrade.md), [bootstrap-at-an-old-replica](bootstrap-at-an-old-replica.md),
-[retired-keys-halt-after-upgrade](retired-keys-halt-after-upgrade.md), [rules-upgrade](rules-upgrade.md),
-[silent-expiry-in-old-round](silent-expiry-in-old-round.md)
+[admission-lowers-rules](admission-lowers-rules.md), [agent-grants-lost-in-upgrade](agent-grants-lost-in-upgrade.md),
+[bootstrap-at-an-old-replica](bootstrap-at-an-old-replica.md), [ignored-request-field](ignored-request-field.md),
+[pinned-rules-version-4](pinned-rules-version-4.md), [retired-keys-halt-after-upgrade](retired-keys-halt-after-upgrade.md), [rules-upgrade](rules-upgrade.md),
+[silent-expiry-in-old-round](silent-expiry-in-old-round.md), [upgrade-check-unacknowledged-effects](upgrade-check-unacknowledged-effects.md)
 
 ## Audit
 
-[audit](audit.md), [audit-without-the-home](audit-without-the-home.md), [history-index](history-index.md), [audit-beside-running-backup](audit-beside-running-backup.md), [cut-bundle-height](cut-bundle-height.md),
-[delayed-notice-accusation](delayed-notice-accusation.md), [explanation-ignores-lost-activation](explanation-ignores-lost-activation.md),
-[explanation-inherited-decline](explanation-inherited-decline.md), [export-refused-by-its-own-charge](export-refused-by-its-own-charge.md),
-[failed-export-destroyed-bundle](failed-export-destroyed-bundle.md), [false-reasons-in-explain](false-reasons-in-explain.md),
+[audit](audit.md), [audit-beside-running-backup](audit-beside-running-backup.md), [audit-ignores-abandoned-grant](audit-ignores-abandoned-grant.md),
+[audit-of-an-abandoned-round](audit-of-an-abandoned-round.md), [audit-without-the-home](audit-without-the-home.md),
+[control-characters-in-csv](control-characters-in-csv.md), [cut-bundle-height](cut-bundle-height.md), [delayed-notice-accusation](delayed-notice-accusation.md),
+[explanation-ignores-lost-activation](explanation-ignores-lost-activation.md), [explanation-inherited-decline](explanation-inherited-decline.md),
+[export-refused-by-its-own-charge](export-refused-by-its-own-charge.md), [failed-export-destroyed-bundle](failed-export-destroyed-bundle.md),
+[false-reasons-in-explain](false-reasons-in-explain.md), [history-index](history-index.md), [history-index-locks](history-index-locks.md),
+[participant-bundle-blames-wrong-pledge](participant-bundle-blames-wrong-pledge.md), [participant-bundle-settles-early](participant-bundle-settles-early.md),
 [substituted-archive](substituted-archive.md), [unissued-effects-in-audit](unissued-effects-in-audit.md)
 
 ## Clients and example agents
 
-[client-failover](client-failover.md), [load-balancers](load-balancers.md), [example-agents](example-agents.md), [example-agents-late-terms-change](example-agents-late-terms-change.md),
+[client-failover](client-failover.md), [example-agents](example-agents.md), [example-agents-late-terms-change](example-agents-late-terms-change.md),
 [example-agents-locked-energy](example-agents-locked-energy.md), [example-agents-lost-condition](example-agents-lost-condition.md),
-[example-agents-slow-start](example-agents-slow-start.md), [example-agents-stale-terms](example-agents-stale-terms.md),
-[example-agents-stop](example-agents-stop.md), [example-agents-zero-offer](example-agents-zero-offer.md), [python-client](python-client.md),
-[python-cut-off-replica](python-cut-off-replica.md), [python-request-during-shutdown](python-request-during-shutdown.md),
-[python-short-timeout](python-short-timeout.md), [python-tuple-condition](python-tuple-condition.md), [sdk-dead-connections](sdk-dead-connections.md),
-[sdk-frame-log-race](sdk-frame-log-race.md), [sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md),
-[sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md), [sdk-slow-link-failover](sdk-slow-link-failover.md),
-[sdk-trust-anchors](sdk-trust-anchors.md), [unverified-response-fields](unverified-response-fields.md)
+[example-agents-refused-offer](example-agents-refused-offer.md), [example-agents-slow-start](example-agents-slow-start.md),
+[example-agents-stale-terms](example-agents-stale-terms.md), [example-agents-stop](example-agents-stop.md),
+[example-agents-zero-offer](example-agents-zero-offer.md), [load-balancers](load-balancers.md), [python-client](python-client.md),
+[python-cut-off-replica](python-cut-off-replica.md), [python-read-after-write](python-read-after-write.md),
+[python-request-during-shutdown](python-request-during-shutdown.md), [python-short-timeout](python-short-timeout.md),
+[python-tuple-condition](python-tuple-condition.md), [runner-acknowledges-without-delivery](runner-acknowledges-without-delivery.md),
+[runner-declines-by-local-clock](runner-declines-by-local-clock.md), [runner-declines-delivered-effect](runner-declines-delivered-effect.md),
+[runner-errors-stop-timers](runner-errors-stop-timers.md), [runner-own-warning-after-restart](runner-own-warning-after-restart.md),
+[runner-restart-leaves-device-running](runner-restart-leaves-device-running.md), [runner-starts-cancelled-effect](runner-starts-cancelled-effect.md),
+[runner-stored-schedule](runner-stored-schedule.md), [sdk-dead-connections](sdk-dead-connections.md), [sdk-frame-log-race](sdk-frame-log-race.md),
+[sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md), [sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md),
+[sdk-slow-link-failover](sdk-slow-link-failover.md), [sdk-trust-anchors](sdk-trust-anchors.md),
+[sdk-update-lifts-agent-limits](sdk-update-lifts-agent-limits.md), [unverified-response-fields](unverified-response-fields.md)
 
 ## The command and imports
 
 [cluster-commands-after-token-rotation](cluster-commands-after-token-rotation.md), [command-empty-values](command-empty-values.md),
 [command-misread-options](command-misread-options.md), [command-newer-than-replicas](command-newer-than-replicas.md),
 [command-short-timeout](command-short-timeout.md), [command-timeout-over-long-round-trip](command-timeout-over-long-round-trip.md),
-[csv-rows-mean-what-they-say](csv-rows-mean-what-they-say.md), [federation-endpoint-dropped-ca](federation-endpoint-dropped-ca.md),
-[import-misread-rows](import-misread-rows.md), [import-refused-valid-exports](import-refused-valid-exports.md), [import-second-header](import-second-header.md),
-[import-titles-and-shifted-cells](import-titles-and-shifted-cells.md), [resource-commands-and-the-ceiling](resource-commands-and-the-ceiling.md),
+[csv-rows-mean-what-they-say](csv-rows-mean-what-they-say.md), [documented-leave-command](documented-leave-command.md),
+[federation-endpoint-dropped-ca](federation-endpoint-dropped-ca.md), [host-name-with-trailing-dot](host-name-with-trailing-dot.md),
+[import-misread-rows](import-misread-rows.md), [import-of-a-deleted-resource](import-of-a-deleted-resource.md),
+[import-preview-ignores-agent-limits](import-preview-ignores-agent-limits.md), [import-reads-placeholders](import-reads-placeholders.md),
+[import-refused-valid-exports](import-refused-valid-exports.md), [import-second-header](import-second-header.md),
+[import-titles-and-shifted-cells](import-titles-and-shifted-cells.md), [outage-of-another-organizations-resource](outage-of-another-organizations-resource.md),
+[relative-resume-cursor](relative-resume-cursor.md), [resource-commands-and-the-ceiling](resource-commands-and-the-ceiling.md),
+[scheduled-stand-down-hides-lost-target](scheduled-stand-down-hides-lost-target.md), [stand-down-at-a-past-time](stand-down-at-a-past-time.md),
+[status-body-timeout](status-body-timeout.md), [token-creation-with-relative-expiry](token-creation-with-relative-expiry.md),
 [updates-unknown-home](updates-unknown-home.md), [valid-times-refused](valid-times-refused.md)
 
 ## OpenADR
 
 [openadr-acknowledged-withheld-effect](openadr-acknowledged-withheld-effect.md), [openadr-answer-size](openadr-answer-size.md),
 [openadr-changed-settings](openadr-changed-settings.md), [openadr-clock](openadr-clock.md), [openadr-conformance](openadr-conformance.md),
-[openadr-earlier-ids](openadr-earlier-ids.md), [openadr-ended-withheld-effect](openadr-ended-withheld-effect.md), [openadr-events](openadr-events.md),
-[openadr-line-pledge](openadr-line-pledge.md), [openadr-logged-answers](openadr-logged-answers.md), [openadr-lost-opt-out](openadr-lost-opt-out.md),
-[openadr-old-state-number](openadr-old-state-number.md), [openadr-opt-out-across-restart](openadr-opt-out-across-restart.md),
-[openadr-product-change](openadr-product-change.md), [openadr-receipt-page](openadr-receipt-page.md),
+[openadr-deleted-resource](openadr-deleted-resource.md), [openadr-earlier-ids](openadr-earlier-ids.md), [openadr-early-stand-down](openadr-early-stand-down.md),
+[openadr-ended-withheld-effect](openadr-ended-withheld-effect.md), [openadr-events](openadr-events.md),
+[openadr-extension-over-decline](openadr-extension-over-decline.md), [openadr-hidden-stand-down](openadr-hidden-stand-down.md),
+[openadr-late-replacement-answer](openadr-late-replacement-answer.md), [openadr-line-pledge](openadr-line-pledge.md),
+[openadr-logged-answers](openadr-logged-answers.md), [openadr-lost-opt-out](openadr-lost-opt-out.md), [openadr-old-state-number](openadr-old-state-number.md),
+[openadr-opt-out-across-restart](openadr-opt-out-across-restart.md), [openadr-product-change](openadr-product-change.md),
+[openadr-receipt-page](openadr-receipt-page.md), [openadr-refused-warning](openadr-refused-warning.md),
 [openadr-remapped-controller](openadr-remapped-controller.md), [openadr-restart-decline](openadr-restart-decline.md),
-[openadr-restored-mapping](openadr-restored-mapping.md), [openadr-revived-event](openadr-revived-event.md), [openadr-stale-replies](openadr-stale-replies.md),
+[openadr-restart-raises-number](openadr-restart-raises-number.md), [openadr-restored-mapping](openadr-restored-mapping.md),
+[openadr-revived-event](openadr-revived-event.md), [openadr-stale-replies](openadr-stale-replies.md),
+[openadr-unanswered-replacement](openadr-unanswered-replacement.md), [openadr-unconfirmed-delivery](openadr-unconfirmed-delivery.md),
 [openadr-unknown-home](openadr-unknown-home.md), [openadr-unknown-home-responses](openadr-unknown-home-responses.md),
-[openadr-unknown-version](openadr-unknown-version.md), [openadr-unsent-cancellation](openadr-unsent-cancellation.md),
+[openadr-unknown-version](openadr-unknown-version.md), [openadr-unsent-cancellation](openadr-unsent-cancellation.md), [openadr-warnings](openadr-warnings.md),
 [openadr-withheld-cancellation](openadr-withheld-cancellation.md), [openadr-withheld-decline](openadr-withheld-decline.md)
 
 ## Console
 
-[console](console.md), [console-causes](console-causes.md), [console-double-click](console-double-click.md),
-[console-false-statements](console-false-statements.md), [console-pending-pledge](console-pending-pledge.md)
+[console](console.md), [console-after-standby-and-retirement](console-after-standby-and-retirement.md), [console-causes](console-causes.md),
+[console-double-click](console-double-click.md), [console-false-statements](console-false-statements.md), [console-pending-pledge](console-pending-pledge.md)
 
 ## Performance
 
 [aligned-deadlines](aligned-deadlines.md), [api-cost](api-cost.md), [block-cost](block-cost.md), [block-latency](block-latency.md),
-[block-pacing](block-pacing.md), [cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md), [cost-of-rules-2](cost-of-rules-2.md),
-[cost-of-the-fixes](cost-of-the-fixes.md), [damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md),
-[home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-earlier-builds](one-machine-earlier-builds.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
-[one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
-[pledge-cost-version-4](pledge-cost-version-4.md), [pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [settled-round-reads](settled-round-reads.md),
-[sixty-organizations](sixty-organizations.md), [sixty-organizations-version-4](sixty-organizations-version-4.md), [slice-verification](slice-verification.md), [start-up](start-up.md), [state-layout](state-layout.md)
+[block-pacing](block-pacing.md), [cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md),
+[cost-of-release-0.5-fixes](cost-of-release-0.5-fixes.md), [cost-of-rules-2](cost-of-rules-2.md), [cost-of-the-fixes](cost-of-the-fixes.md),
+[damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md), [home-pledge-cost](home-pledge-cost.md),
+[jvm-options](jvm-options.md), [one-machine-earlier-builds](one-machine-earlier-builds.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
+[one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md), [pledge-cost-version-4](pledge-cost-version-4.md),
+[pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [settled-round-reads](settled-round-reads.md),
+[sixty-organizations](sixty-organizations.md), [sixty-organizations-version-4](sixty-organizations-version-4.md), [slice-verification](slice-verification.md),
+[start-up](start-up.md), [state-layout](state-layout.md)
 
 ## Testing and verification
 

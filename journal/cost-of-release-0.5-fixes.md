@@ -1,0 +1,24 @@
+# What the fixes since 0.4.0 cost
+
+**Method.** Release 0.4.0 (013f8edf) and commit 8b00a383 ran alternately, three times each, on a 32-vCPU AMD EPYC machine that ran nothing else. Each run started its own cluster:
+
+```sh
+./troth bench aligned --grid --rate 5560 --aligned-rounds 5000 --preload-rate 20000 --ramp 20 --warmup 4 --seconds 10 \
+  --organizations 4 --heap 6g --no-replay
+```
+
+| Measure | 0.4.0 | 8b00a383 |
+| --- | --- | --- |
+| Deadline to effect, 5,000 rounds at once, p99, ms | 320, 345, 338 | 351, 333, 345 |
+| Deadline to outcome, p99, ms | 156, 170, 167 | 208, 221, 172 |
+| Acknowledgement, p99, ms | 209, 201, 205 | 195, 208, 193 |
+| Deadline to effect in the steady rounds, p50, ms | 10.3, 10.2, 10.1 | 9.8, 10.2, 10.4 |
+| Server CPU for 1,000 pledges, s | 2.60, 2.58, 2.55 | 2.49, 2.62, 2.66 |
+
+Every run was correct, and refused no pledge as late.
+
+The home's last outcomes of a common deadline come about 40 ms later (medians), and the two ranges do not overlap. The cause was not profiled; each finalized round now writes one more row, for its owners' probes.
+No other difference exceeds the spread between runs.
+
+**Not measured.** This workload has no faults. It does not show the double writes while a member is incomplete, the probes of 60 organizations, or a hard selection, which can take seconds.
+The journal of each bug has those costs, mostly argued. Fixes that followed 8b00a383 were not measured.
