@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 public final class PlantedRound {
     private final List<Candidate> pledges = new ArrayList<>();
     private final BitSet all = new BitSet();
+    private final BitSet planted = new BitSet();
     private final int siblingCount;
     private final long[] limitsKw;
     private long plantedKw;
@@ -26,7 +27,6 @@ public final class PlantedRound {
         all.set(0, count);
         long[] amountsKw = random.longs(count, 100, 50_000).toArray();
         limitsKw = new long[resourceCount];
-        var planted = new BitSet();
         for (int index = 0; index < count; index++) {
             if (index % siblingCount == 0 || random.nextInt(3) == 0) {
                 planted.set(index);
@@ -85,5 +85,23 @@ public final class PlantedRound {
                 pledges);
         BitSet called = TestPledges.applyCap(solver, solver.solve(all), rules).getMembers();
         return solver.getTotalKw(called) == plantedKw && solver.solve(called).equals(called);
+    }
+
+    /**
+     * Returns the steps of the standby call after the first pledge of the committed subset is declined. The other pledges
+     * are on standby, and the subset's total is both {@code target_kw} and {@code max_kw}.
+     */
+    long countStandbySteps() {
+        Solver solver = Solver.compile(
+                RoundTerms.newBuilder()
+                        .setTargetKw(plantedKw)
+                        .setMaxKw(plantedKw)
+                        .build(),
+                Rules.NEWEST,
+                pledges);
+        BitSet live = PledgeSets.filter(planted, index -> index != 0);
+        StandbySelection selection = solver.createStandbySelection(solver.selectAll(planted), live, live, List.of());
+        selection.selectCall(solver.createStandbyOrder().sortByMerit(PledgeSets.subtract(all, planted)));
+        return selection.getStepCount();
     }
 }
