@@ -12,6 +12,10 @@
 | 900 tokens over 120 days | Expiries, revocations, and tokens that an expiring admin creates |
 | Deletions and an admission | Deletions after a decline, and the version of a round that opens after an admission |
 
+**Check.** Each of version 5's 16 features was switched on alone in version 4. Those checksums noticed 10, although the guess had been nearly all. They missed what needs an older member, a key change during a retirement,
+an over-subscribed claim, a parked round's empty grant or an operator's withdrawal. Four scripted histories, whose checksums the same released code computed afterward, now notice five more.
+`FORMER_AGENTS` changes only the feed's rows, outside the state machine, so only the count of version 4's features notices it.
+
 **A test that depended on a trace.** `ScenarioTest` ran seed 980, in which an activation had once overtaken a new member. Adding a version changed the seed's draws, and it no longer added a replica at all.
 `ActivationRaceTest` replaces it. It bisects the time of the key set change to the last millisecond at which that precedes the activation, and fails if the guard in `BlockProposer` is removed.
 

@@ -18,6 +18,7 @@ import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.core.machine.Requests.createWindowAtOffsets;
+import static dev.troth.core.machine.Requests.createWithdraw;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
@@ -167,6 +168,70 @@ class ReleasedVersion4Test {
         federation.storeCheckpoints();
 
         assertThat(computeFinalChecksum(federation)).isEqualTo(2384271606181L);
+    }
+
+    @Test
+    void matchesOnADefaultAudienceWithAnOlderMember() {
+        var federation = new TestFederation(1, Rules.VERSION_3, "home", "east");
+        federation.getOrganization("home").rules = RULES;
+        executeCommand(federation, OPERATOR, createOpen("home:peak", createRoundTerms(1)));
+
+        assertThat(computeFinalChecksum(federation)).isEqualTo(25838332673L);
+    }
+
+    @Test
+    void matchesOnAKeyChangeDuringARetirement() {
+        TestFederation federation = createFederation(1);
+        executeCommands(
+                federation, "home", OPERATOR, 2_500, index -> createOpen("home:r" + index, createRoundTerms(10)));
+        federation.runFor(1_000);
+        Command change = Command.newBuilder()
+                .setChangeKeySet(OrganizationTest.createKeySet(1))
+                .build();
+        federation.executeCommands("west", ADMIN, List.of(createRetire("home"), change));
+        federation.runFor(10_000);
+
+        assertThat(computeFinalChecksum(federation)).isEqualTo(3076274807414L);
+    }
+
+    @Test
+    void matchesOnAFirmPledgeBesideSharedOnesAndAnOperatorsWithdrawal() {
+        TestFederation federation = createFederation(1);
+        executeCommand(federation, ADMIN, createPut("home:battery", createResourceTerms(100)));
+        for (int index = 0; index < 3; index++) {
+            federation.openRound("home:r" + index, createRoundTerms(45).setDeadlineMillis(DEADLINE + 10_000L * index));
+        }
+        executeCommand(federation, AGENT, createSubmit("home:r0", "committed", createShared("home:battery", 50)));
+        executeCommand(federation, AGENT, createSubmit("home:r1", "small", createShared("home:battery", 10)));
+        executeCommand(federation, AGENT, createSubmit("home:r1", "large", createShared("home:battery", 45)));
+        federation.runUntil(DEADLINE + 500);
+        executeCommand(federation, AGENT, createSubmit("home:r2", "firm", createFirm("home:battery", 6)));
+        executeCommand(federation, OPERATOR, createWithdraw("home:r1", "small"));
+        federation.runUntil(DEADLINE + 60_000);
+
+        assertThat(computeFinalChecksum(federation)).isEqualTo(2694970795485L);
+    }
+
+    @Test
+    void matchesOnADeletionBesideTheEmptyGrantOfAParkedRound() {
+        TestFederation federation = createFederation(1);
+        federation.openRound("east:peak", createRoundTerms(80));
+        federation.runFor(REPLY_MILLIS);
+        executeCommand(federation, ADMIN, createPut("home:battery", createResourceTerms(40)));
+        executeCommand(federation, AGENT, createSubmit("east:peak", "p", createShared("home:battery", 40)));
+        federation.execute("west", ADMIN, createPut("west:plant", createResourceTerms(80)));
+        federation.execute("west", AGENT, createSubmit("east:peak", "p", createFirm("west:plant", 80)));
+        federation.runFor(REPLY_MILLIS);
+        federation.pause("west", DEADLINE + 60_000);
+        federation.runUntil(DEADLINE + 8_000);
+        executeCommand(federation, AGENT, createResponse("home:p", EFFECT_RESPONSE_DECLINED));
+        federation.runFor(5_000);
+        Command.Builder deletion = Command.newBuilder();
+        deletion.getDeleteResourceBuilder().setName("battery").setIfVersion(1);
+        executeCommand(federation, ADMIN, deletion.build());
+        federation.runUntil(DEADLINE + 120_000);
+
+        assertThat(computeFinalChecksum(federation)).isEqualTo(3386660566119L);
     }
 
     private static TestFederation runPricedRounds(long seed, int roundCount, int pledgesPerRound) {
