@@ -31,4 +31,24 @@ class StandbyWaitKnownIssueTest extends ContingencyScenario {
                 .extracting(EffectNotice::getEffectId, EffectNotice::getReason)
                 .contains(tuple("east:hydro", NOTICE_REASON_CONDITION_LOST));
     }
+
+    /** Expected failure: the probe before a call withholds the notice until its owner is overdue, even past the start. */
+    @Test
+    @Tag("known-issue")
+    void sendsNeitherNoticeNorWarningBeforeTheStartWhileAProbeIsUnanswered() {
+        decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
+        acknowledgeCommitted();
+        federation.runUntil(WINDOW_START - 600);
+        federation.pause("north", WINDOW_START + 60_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(WINDOW_START + 300);
+
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).doesNotContain("east:hydro");
+        assertThat(federation.getOrganization("east").warnings).isEmpty();
+        federation.runUntil(WINDOW_START + 1_000);
+        assertThat(listNotices())
+                .extracting(EffectNotice::getEffectId, EffectNotice::getReason)
+                .contains(tuple("east:hydro", NOTICE_REASON_CONDITION_LOST));
+    }
 }
