@@ -229,7 +229,8 @@
 ## Console
 
 [console](console.md), [console-after-standby-and-retirement](console-after-standby-and-retirement.md), [console-causes](console-causes.md),
-[console-double-click](console-double-click.md), [console-false-statements](console-false-statements.md), [console-pending-pledge](console-pending-pledge.md)
+[console-double-click](console-double-click.md), [console-false-statements](console-false-statements.md),
+[console-omitted-organizations](console-omitted-organizations.md), [console-pending-pledge](console-pending-pledge.md)
 
 ## Performance
 

@@ -22,6 +22,6 @@ The guards now ignore the order of lists and the notation of times, and count no
 
 **Tests.** `ControlRoomCommandTest.liftsNoLimitOfAnAgentThroughTheSdk` and Python's `test_lifts_no_limit_of_an_agent_by_accident` and `test_takes_no_other_notation_of_the_ceiling_for_a_change`.
 
-**Still open.** A model that tested the second fix found that Python's guard rounds a time to milliseconds, while the server truncates it. An update that repeats a budget with a time such as `00:00:00.000900`
-passes the guard, and lifted an agent's budget from 1 kWh to 9,000 kWh. Steps go through the same code. With truncation in `_parse_window`, a scratch copy refused the update.
-`test_known_issue_lifts_agent_budget_if_repeated_time_has_microseconds` passes while the fault exists.
+**A third path.** A model that tested the second fix found that Python's guard rounded a time to milliseconds, while the server truncates it. An update that repeated a budget with a time such as `00:00:00.000900`
+passed the guard, and lifted an agent's budget from 1 kWh to 9,000 kWh. Steps go through the same code. `parse_millis` now truncates.
+`test_keeps_agent_budget_if_repeated_time_has_microseconds` showed the lifted budget before that, and now expects the refusal.

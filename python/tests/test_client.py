@@ -279,8 +279,7 @@ class ClientTest(unittest.TestCase):
             with self.subTest(name), self.assertRaisesRegex(ValueError, "would also lift its agent's energy_budgets"):
                 self.admin.prepare_resource_update(self.name, {name: value})
 
-    def test_known_issue_lifts_agent_budget_if_repeated_time_has_microseconds(self) -> None:
-        """The update should raise ValueError. The guard rounds `start` to milliseconds, and the server truncates it."""
+    def test_keeps_agent_budget_if_repeated_time_has_microseconds(self) -> None:
         period = {"start": "2099-01-01T00:00:00.000900+00:00", "end": "2099-01-02T00:00:00+00:00"}
         terms = {"energy_budgets": [{"period": period, "energy_kwh": 9}]}
         self.admin.put_resource(self.name, *self.admin.prepare_resource_update(self.name, terms))
@@ -288,9 +287,8 @@ class ClientTest(unittest.TestCase):
         resource = self.agent.put_resource(self.name, *self.agent.prepare_resource_update(self.name, lowered))
         self.assertEqual(resource["energy_budgets"][0]["energy_kwh"], 1)
 
-        resource = self.admin.put_resource(self.name, *self.admin.prepare_resource_update(self.name, terms))
-
-        self.assertEqual(resource["energy_budgets"][0]["energy_kwh"], 9)
+        with self.assertRaisesRegex(ValueError, "would also lift its agent's energy_budgets"):
+            self.admin.prepare_resource_update(self.name, terms)
 
     def test_sends_no_pledge_to_home_that_federation_file_lacks(self) -> None:
         round_id = self.open_round()

@@ -106,4 +106,6 @@ class ScheduleState:
 
 
 def parse_millis(text: str) -> int:
-    return round(datetime.fromisoformat(text).timestamp() * 1000)
+    """Truncates to milliseconds, as the server does."""
+    instant = datetime.fromisoformat(text)
+    return int(instant.replace(microsecond=0).timestamp()) * 1000 + instant.microsecond // 1000
