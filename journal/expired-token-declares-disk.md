@@ -11,3 +11,6 @@ effect without a block.
 **Test.** `TokenRotationTest.expiredTokenDeclaresNoDiskWhileTheMajorityIsDown`.
 
 **Cost** (argued). A lone replica whose clock is ahead can refuse a valid token with an expiry. The error advises a token without one, and one such admin token always exists.
+
+A second model confirmed that refusal on real processes, with the clock 120 s ahead and a token valid for under 100 s. A token valid for an hour, and one without an expiry, were accepted.
+Expected failure: `TokenRotationTest.refusesAValidTokensDeclarationIfALoneReplicasClockIsAhead`.

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TokenRotationTest extends AgentScenario {
@@ -83,6 +84,24 @@ class TokenRotationTest extends AgentScenario {
         assertThat(call(getReplica(0), service -> service.authenticateDeclaration(toSecret("b")))
                         .getTokenName())
                 .isEqualTo("valid");
+    }
+
+    /** Expected: the token, which is valid for 58 more minutes, is accepted. */
+    @Test
+    @Tag("known-issue")
+    void refusesAValidTokensDeclarationIfALoneReplicasClockIsAhead() {
+        call(getReplica(0), createToken(ADMIN, "valid", "a", simulation.getWallMillis() + 3_600_000));
+        checkpointAndRestart();
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        simulation.runFor(Duration.ofMinutes(2));
+        getReplica(0).getMachine().setClockOffset(Duration.ofHours(1));
+        restarts.getFirst().run();
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertRefused(
+                getReplica(0), service -> service.authenticateDeclaration(toSecret("a")), ERROR_CODE_UNAUTHENTICATED);
     }
 
     @Test
