@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.group.GroupChannel;
+import dev.troth.node.history.BlockHistory;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.ErrorCode;
@@ -26,6 +29,8 @@ import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.TransferResponse;
+import dev.troth.proto.TransferTraffic;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedNetwork;
 import dev.troth.testkit.simulation.SimulatedStorage;
@@ -439,12 +444,50 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     @ParameterizedTest
     @ValueSource(ints = {0, 600})
     void haltsAReplicaThatIsRestoredFromABackupWithAbandonedBlocks(int laterBlockCount) {
+        SimulatedStorage.Snapshot backup = abandonBlocks(laterBlockCount).snapshot();
+
+        assertThatThrownBy(() -> restoreBackup(restored.getFirst(), backup))
+                .hasStackTraceContaining("have different blocks at height=")
+                .hasStackTraceContaining("A backup from before a site recovery");
+    }
+
+    /** Passes while the fault exists: two archives with the same abandoned block are a majority of three. */
+    @Test
+    @Tag("known-issue")
+    void servesAnAbandonedBackupThatOneOtherReplicaConfirms() {
+        AbandonedBackup backup = abandonBlocks(/* laterBlockCount= */ 600);
+        network.setFrameInterceptor((sender, _, frame) ->
+                List.of(sender.equals(restored.getLast().getMachine()) ? replaceCertificate(frame, backup) : frame));
+
+        SimulatedReplica replica = restored.getFirst();
+        restoreBackup(replica, backup.snapshot());
+
+        assertThat(replica.getService().isServing()).isTrue();
+        assertThat(replica.getHistory()
+                        .readBlock(backup.height())
+                        .getCertificate()
+                        .getHeader())
+                .isEqualTo(backup.certificate().getHeader())
+                .isNotEqualTo(survivor.getHistory()
+                        .readBlock(backup.height())
+                        .getCertificate()
+                        .getHeader());
+    }
+
+    private record AbandonedBackup(SimulatedStorage.Snapshot snapshot, long height, Certificate certificate) {}
+
+    private AbandonedBackup abandonBlocks(int laterBlockCount) {
         network.isolate(listMachines(pair));
         int sharedHeight = monitor.getHeaders(participant.getId()).size();
         simulation.runFor(ofSeconds(5));
         appendBlocks(pair.getFirst(), "abandoned", 60);
         simulation.runFor(ofSeconds(1));
-        SimulatedStorage.Snapshot backup = takeSnapshot(pair.getFirst());
+        SimulatedStorage.Snapshot snapshot = takeSnapshot(pair.getFirst());
+        BlockHistory history = pair.getFirst().getHistory();
+        var backup = new AbandonedBackup(
+                snapshot,
+                history.getCertifiedHeight(),
+                history.readBlock(history.getCertifiedHeight()).getCertificate());
         losePair();
         monitor.discardBlocksAbove(participant.getId(), sharedHeight);
         restorePair();
@@ -455,10 +498,26 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
             simulation.runFor(ofSeconds(7));
             appendBlocks(survivor, "checkpoint-" + index, 1);
         }
+        return backup;
+    }
 
-        assertThatThrownBy(() -> restoreBackup(restored.getFirst(), backup))
-                .hasStackTraceContaining("have different blocks at height=")
-                .hasStackTraceContaining("A backup from before a site recovery");
+    /** Returns {@code frame} as a replica would send it whose archive has the last block of {@code backup}. */
+    private static ByteString replaceCertificate(ByteString frame, AbandonedBackup backup) {
+        if (!isOnChannel(frame, GroupChannel.BLOCK_TRANSFER)) {
+            return frame;
+        }
+        try {
+            TransferTraffic.Builder traffic = TransferTraffic.parseFrom(frame.substring(1)).toBuilder();
+            TransferResponse response = traffic.getResponse();
+            if (response.getBlocksCount() == 0 || response.getRequest().getFirstHeight() != backup.height()) {
+                return frame;
+            }
+            traffic.getResponseBuilder().getBlocksBuilder(0).setCertificate(backup.certificate());
+            return frame.substring(0, 1).concat(traffic.build().toByteString());
+        } catch (InvalidProtocolBufferException _) {
+            // A frame between organizations can begin with the same byte.
+            return frame;
+        }
     }
 
     private void appendBlocks(SimulatedReplica replica, String namePrefix, int blockCount) {
