@@ -65,10 +65,10 @@
 
 ## Storage and backups
 
-[abandoned-archive-repair](abandoned-archive-repair.md), [altered-backup](altered-backup.md), [archive-read-error](archive-read-error.md),
-[archive-scrub](archive-scrub.md), [block-archive](block-archive.md), [block-discarded-before-spare-copy](block-discarded-before-spare-copy.md),
-[block-transfer](block-transfer.md), [certified-formats](certified-formats.md), [correct-backup-halted](correct-backup-halted.md),
-[damaged-last-log-record](damaged-last-log-record.md), [deleted-archive-segment](deleted-archive-segment.md),
+[abandoned-archive-repair](abandoned-archive-repair.md), [abandoned-backup-confirmed](abandoned-backup-confirmed.md), [altered-backup](altered-backup.md),
+[archive-read-error](archive-read-error.md), [archive-scrub](archive-scrub.md), [block-archive](block-archive.md),
+[block-discarded-before-spare-copy](block-discarded-before-spare-copy.md), [block-transfer](block-transfer.md), [certified-formats](certified-formats.md),
+[correct-backup-halted](correct-backup-halted.md), [damaged-last-log-record](damaged-last-log-record.md), [deleted-archive-segment](deleted-archive-segment.md),
 [deleted-spare-directory](deleted-spare-directory.md), [failed-archive-sync](failed-archive-sync.md), [failed-backup-sync](failed-backup-sync.md),
 [failed-log-sync](failed-log-sync.md), [history-storage](history-storage.md), [interrupted-restore](interrupted-restore.md),
 [last-certificate-damaged](last-certificate-damaged.md), [log-scrub-halt](log-scrub-halt.md), [lost-block-starved-repairs](lost-block-starved-repairs.md),
