@@ -92,12 +92,12 @@ public final class EffectFeed {
 
     /**
      * A linearizable read waits for every committed block, and a common deadline has many pages. The feed only grows, so
-     * a stale page continues it equally well, unless it is empty.
+     * a stale page that is full equals the linearizable one. Any other may lack a certified notice.
      */
     ListEffectsResponse pollPage(Duration wait) {
         if (hasMore) {
             ListEffectsResponse page = fetchPage(Duration.ZERO, /* stale= */ true);
-            if (page.getEffectsCount() + page.getNoticesCount() + page.getWarningsCount() > 0) {
+            if (page.getHasMore()) {
                 return page;
             }
         }

@@ -35,6 +35,24 @@ class EffectFeedTest extends TwoReplicaFixture {
     }
 
     @Test
+    void readsThePageThatEndsTheFeedLinearizably() {
+        EffectNotice notice = EffectNotice.newBuilder()
+                .setEffectId("1")
+                .setReason(NoticeReason.NOTICE_REASON_DECLINED)
+                .build();
+        // The replica lags: only a linearizable read has the notice.
+        first.effectPageFilter = (request, page) -> request.getStale()
+                ? page
+                : request.getAfter().isEmpty()
+                        ? page.toBuilder().setHasMore(true).build()
+                        : page.toBuilder().addNotices(notice).build();
+        EffectFeed feed = client.openEffectFeed("", "");
+        assertThat(pollEntries(feed)).containsExactly("1");
+
+        assertThat(feed.pollPage(Duration.ZERO).getNoticesList()).containsExactly(notice);
+    }
+
+    @Test
     void resumesAtItsCursorOnAnotherReplica() throws InterruptedException {
         EffectFeed feed = client.openEffectFeed("", "");
         assertThat(pollEntries(feed)).containsExactly("1");
