@@ -46,7 +46,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.organization }} holds escrow {{ $value | humanizeDuration }} after a round's deadline"
-          description: "Only the home's outcome releases it. GET /v1/resources/{name} lists the holders."
+          description: "Only the home releases it. GET /v1/resources/{name} lists the holders."
 
       # The first term is where the outbox ended a minute ago. A restarted replica can overestimate it.
       - alert: TrothOutboxLag

@@ -143,7 +143,7 @@
 [feed-at-a-deadline](feed-at-a-deadline.md), [http-1-0-refused](http-1-0-refused.md), [http2-writability](http2-writability.md),
 [idle-connections](idle-connections.md), [outage-burst-blocks-reads](outage-burst-blocks-reads.md), [outcome-stream](outcome-stream.md),
 [reads-and-the-fold](reads-and-the-fold.md), [resource-checks-block-reads](resource-checks-block-reads.md), [round-feed](round-feed.md),
-[round-feed-relative-start](round-feed-relative-start.md), [stale-read-after-a-pause](stale-read-after-a-pause.md),
+[round-feed-relative-start](round-feed-relative-start.md), [stale-last-page](stale-last-page.md), [stale-read-after-a-pause](stale-read-after-a-pause.md),
 [stale-withdrawal-answer](stale-withdrawal-answer.md), [stream-starves-healthy-home](stream-starves-healthy-home.md),
 [stream-unreadable-pledge](stream-unreadable-pledge.md)
 

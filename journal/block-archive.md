@@ -68,36 +68,4 @@ from a certified one halts. A process has no shutdown path: every stop is a cras
 
 ## The format
 
-An archive is a directory of segments of 16,384 heights. `blocks-N.log` starts at height `N`, written as 19 digits, and is
-a sequence of records.
-
-| Offset | Bytes | Field |
-| --- | --- | --- |
-| 0 | 4 | `TRB1` |
-| 4 | 8 | Height of the first block |
-| 12 | 4 | Number of blocks, 1 to 64, at consecutive heights |
-| 16 | 8 | Synced height: every block up to it was durable when this record was written |
-| 24 | 4 | Payload size |
-| 28 | 4 | Uncompressed size |
-| 32 | 4 | CRC-32C of the payload |
-| 36 | 4 | CRC-32C of `u64(the record's position in the file) ‖ bytes 0 to 35` |
-| 40 | | Payload: one LZ4 block, without a frame |
-
-The uncompressed payload has one length-delimited Protocol Buffers field per block, in height order. Field 1 is a whole
-`ArchivedBlock`. Field 2 is one that lacks what its content determines: the `salt_seed` and `messages_root` of each outgoing
-batch, and the header's `inputs_hash`, `events_root` and `streams_root`. A reader computes them, and encodes the header
-with its fields in ascending order to get the signed bytes.
-
-- A repair appends a record, so the last record of a height counts. After a damaged region, search for the next valid header.
-- In the last segment, the archive ends before the first missing or damaged block above the greatest synced height.
-- `blocks-N.index` holds one `u64` position per height of a full segment. It is a hint that a reader can rebuild.
-- An empty file `damaged-N` marks a segment whose verification or repair is unfinished. A reader ignores it.
-- An empty file `skipped-N` shows that a state transfer has skipped blocks up to height N, and that some are still missing.
-
-```
-ArchivedBlock  1 block bytes (a serialized Block)   2 certificate Certificate   3 events bytes (a serialized EventRuns)
-               4 outgoing repeated OutgoingBatch   5 rejected_slice_indexes repeated uint32
-```
-
-The header covers `block`, `events` and the batches in `outgoing`. An archive holds its organization's salt seeds and every
-round that it took part in, so give outsiders a bundle instead.
+[formats.md](../docs/formats.md#archives) specifies it.

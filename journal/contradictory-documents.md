@@ -15,3 +15,15 @@ already lost, or a window that has ended, it would be a wrong one, and a client 
 
 **Overload always gives a retryable 429.** A home's final `ROUND_FULL` for lack of memory was listed here, wrongly: [flow control](peer-flow-control.md) keeps the promise.
 A client that does not read its responses cannot be sent a 429, so it is disconnected.
+
+## Release 0.4.0
+
+A model that compared the manual with that of 0.3.0 found 18 promises that a shortening had left only in the journal or nowhere. Each was read against the code, and those that hold are in `docs/` again,
+as are the formats of the state digest and the archive. "A precommitted lock is never released" is not, because only rules version 3 and earlier have locks.
+
+| Conflict | Resolution |
+| --- | --- |
+| Linearizable reads, and the Java feed's stale pages | [A fault of the code](stale-last-page.md) |
+| "Restore a data directory" after a rollback, and "never restore a copy" | The first meant the latest directory, and the second an older one. Both say so, and the first names the step if it is gone |
+| The adapter cancels every event after a lost state file, but omits some ids of 0.1.0 and 0.2.0 | The page names the release from which it holds |
+| An alert said that only the outcome releases escrow | A parked round and standby are released by other messages of the home |

@@ -70,58 +70,4 @@ their first key. Leaving names out of the digest, as bf289fd did, saves little m
 
 ## The format
 
-A checkpoint block's header carries, in `state_digest`, the digest of the previous checkpoint's state; other headers have
-none. The header's own version selects the digest. The rows are defined in `state.proto` and `chain.proto`, and their keys in
-`Table`. No digest covers the effect feed, which is derived from events.
-
-### Version 4
-
-```
-digest = H(16, the lanes of the live state ‖ the lanes of the history)
-```
-
-Both are sums as in version 2. The first checkpoint header of version 4 still has version 2's digest, since it describes the checkpoint before it.
-
-| Sum | Rows | Entries |
-| --- | --- | --- |
-| Live state | The tables that a start loads, the chain state and the federation | Each row, with its key |
-| History | Retired rounds and participations, full pages and chunks of pledges, energy days | As in version 2 |
-| | A pack of names or decided rounds, which starts with the key `0x3F ‖ 0x00 ‖ u64(height) ‖ u64(index)` | The whole pack, with the key `0x3F` |
-| | A pack of an earlier version | As in version 2 |
-
-### Version 2
-
-The digest is a function of the state alone, so `StateSum` can
-compute it from a copy of a store. It is the multiset hash LtHash16 of the state's entries:
-
-```
-expand(key, value) = the first 2,048 bytes of the AES-256-CTR key stream of the key H(15, sized(key) ‖ value),
-                     from a zero counter, as 1,024 little-endian 16-bit lanes
-digest             = H(16, the lanewise sum of all expansions modulo 65,536)
-```
-
-| Entry | Key | Value |
-| --- | --- | --- |
-| A round at its home | `0x0B ‖ round_id` | `RoundRow` without `partial_chunk` |
-| Its accepted pledges, 32 at a time | `0x0D ‖ round_id ‖ 0x00 ‖ u64(index of the first)` | Field 1 for each: `AcceptedPledgeEncoding` |
-| A round at a participant | `0x08 ‖ round_id` | `ParticipationRow` without `last_page` |
-| Its own pledges, 32 at a time | `0x0A ‖ round_id ‖ 0x00 ‖ u64(index of the first)` | Field 1 for each: `PledgeEncoding` |
-| A pledge name, a decided round, and any other row of a table | Its key | Its row |
-| The chain state and the federation | `0x40`, `0x41` | `StoredChainState`, `Federation` |
-
-The entries do not show how the store divides them into pages and packs, nor whether a round is live or retired.
-
-### Version 1
-
-The digest chains the rows that changed since the previous checkpoint:
-
-```
-H(10, previous digest ‖ u64(height) ‖ row ‖ row ‖ ...)      ascending by key, as unsigned bytes
-row = sized(key) ‖ sized(value)                             or sized(key) ‖ u32(0xFFFFFFFF) for a deletion
-```
-
-The digest before the first checkpoint is `ZERO`.
-
-Pledge names and the order of decided rounds are written once and are small, so they are *packed*: the new entries, in the
-order in which they were made, fill rows of up to 4,096 bytes, and a larger entry has a row of its own. The key of such a
-row is `u8(table) ‖ u8(0) ‖ u64(index in this checkpoint)`. An entry is `u8(key length) ‖ key ‖ sized(value)`.
+[formats.md](../docs/formats.md#state-digests) specifies it.

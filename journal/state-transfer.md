@@ -122,7 +122,7 @@ with an empty disk, after a corrupt state and after a restore. It continues from
 
 | Step | Verified by | After a crash |
 | --- | --- | --- |
-| Download the live state and the indexes | The [certified sum](state-digest.md#version-4), and a sum of the feeds and indexes that two sources share. A source that fails is left | Nothing has changed |
+| Download the live state and the indexes | The [certified sum](../docs/formats.md#versions-4-and-5), and a sum of the feeds and indexes that two sources share. A source that fails is left | Nothing has changed |
 | Install it, once the Raft log has committed its height. **Then vote, sign and serve** | Each later header equals the group's | The state is deleted, and the transfer starts again |
 | Meanwhile, read pledge names, retired rounds, full pages of pledges and energy history from the sources | Equal answers of two sources. Otherwise the read waits for the end of the next step | The same |
 | Copy those rows, and the feeds | The history's certified sum, and the feeds' shared sum | The same |

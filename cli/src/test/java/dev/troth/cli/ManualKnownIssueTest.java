@@ -13,9 +13,6 @@ class ManualKnownIssueTest {
     @CsvSource(delimiter = '|', textBlock = """
             docs/guarantees.md | A pledge that got a 409 never takes effect | docs/guarantees.md | the home may have counted it
             docs/guarantees.md | Every organization in its audience reports the same one | docs/guarantees.md | or as `ABANDONED` if it has retired the home
-            docs/guarantees.md | unless it sets `stale` | CHANGELOG.md | continues a full page with a stale read
-            docs/operations.md | Restore a data directory that has them | docs/site-recovery.md | Never restore a copy
-            docs/openadr.md | cancels every event that it may have sent | docs/known-issues.md | and is only omitted
             """)
     void hasBothStatements(String firstPage, String firstStatement, String secondPage, String secondStatement) {
         assertThat(ManualRunner.REPOSITORY.resolve(firstPage)).content().contains(firstStatement);
