@@ -9,11 +9,11 @@ The wait took its length from the time to silence, which is at least 5 s. Warnin
 
 ## The fix, in blocks of rules version 5
 
-The wait for a loss before the window takes at most half of the time until the start. Sending a warning during the wait would need a warning that names lost conditions, which released participants do not know.
+The wait for a loss before the window takes at most half of the time until the start. That still left the probe before a call, and the window, without a warning. A [later fix](warning-ahead-of-its-notice.md#the-fix-hid-the-loss) warns during the wait.
 
 ## Cost
 
-Argued: within 10 s of the start, a shorter pause of the standby owner than before can make the call miss the target. In the window, a running plant still learns of a lost condition up to 5 s later than in version 4.
+Argued: within 10 s of the start, a shorter pause of the standby owner than before can make the call miss the target. In the window, a running plant gets the notice of a lost condition up to 5 s later than in version 4.
 
 ## Test
 

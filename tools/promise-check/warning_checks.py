@@ -96,6 +96,12 @@ def check_warning_causes(history: DispatchHistory) -> Iterator[str]:
             yield f"{log.id} warned at {steps[0][2].time}, before its timeout"
         for event, _, after in steps:
             live_ids = after.members.keys() - after.cancelled - after.get_confirmed_ids()
+            notified = [each for _, _, each in log.list_steps("notice_sent") if each.time < after.time] or log.states[
+                :1
+            ]
+            if (after.cancelled, after.members) != (notified[-1].cancelled, notified[-1].members):
+                # The notice of this change waits for a call.
+                live_ids |= after.standby
             named_ids = set(event["warning_sent"].get("unconfirmed_organizations", []))
             if not named_ids <= {get_organization_id(each) for each in live_ids}:
                 yield f"{log.id} named {sorted(named_ids)} as unconfirmed, but only {sorted(live_ids)} are"

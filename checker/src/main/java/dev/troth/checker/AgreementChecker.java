@@ -76,7 +76,10 @@ final class AgreementChecker {
         checkOwnLosses(round);
         checkOwnDeclines(round);
         checkStandDownArrived(round);
-        if (!isDue(round) || (!round.settled && round.contingencies.mayDelaySettlement(settledByMillis))) {
+        if (!isDue(round)
+                || (!round.settled
+                        && (round.contingencies.mayDelaySettlement(settledByMillis)
+                                || round.mayAwaitExpiry(settledByMillis)))) {
             return;
         }
         if (!round.settled) {

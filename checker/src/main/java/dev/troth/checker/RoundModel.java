@@ -252,6 +252,20 @@ final class RoundModel {
         return settlement != null && settlement.isNoticeDue();
     }
 
+    /** Returns whether a deferred effect that rests on a retired owner must still wait, because it would not expire. */
+    boolean withholdsEffectsOnRetiredOwners(long timeMillis) {
+        return version.includesVersion4()
+                && blockVersion.includesVersion5()
+                && timeMillis < terms.getWindow().getEndMillis() + getDeliveryMarginMillis();
+    }
+
+    /** Returns whether such an effect can keep the round from having settled by {@code timeMillis}. */
+    boolean mayAwaitExpiry(long timeMillis) {
+        return withholdsEffectsOnRetiredOwners(timeMillis)
+                && pledges.stream().anyMatch(pledge -> pledge.isLive() && pledge.deferred && !pledge.activated)
+                && pledges.stream().anyMatch(pledge -> pledge.isLive() && retiredIds.contains(pledge.organizationId));
+    }
+
     /** Call it after each block while {@link #hasDelayedNotice}. A backlog of timers may delay the round's evaluation. */
     void checkDelayedNotice() {
         if (settlement == null || !hasDelayedNotice() || contingencies.probesStandbyOwner(home)) {

@@ -19,6 +19,7 @@ final class SupportChecker {
     private final RoundSolver solver;
     private final @Nullable ConfirmationModel confirmations;
     private final Predicate<String> isFresh;
+    private final boolean mayRestOnRetiredOwners;
     private final Violations violations;
 
     SupportChecker(RoundModel round, long timeMillis, Violations violations) {
@@ -28,6 +29,7 @@ final class SupportChecker {
         this.isFresh = round.closing != null
                 ? round.closing::isFresh
                 : confirmations == null ? _ -> true : confirmations.matchFresh(timeMillis);
+        this.mayRestOnRetiredOwners = !round.withholdsEffectsOnRetiredOwners(timeMillis);
         this.violations = violations;
     }
 
@@ -140,7 +142,8 @@ final class SupportChecker {
 
     private Predicate<HomePledge> matchConfirmed() {
         return matchHolding(pledge -> round.retiredIds.contains(pledge.organizationId)
-                || (isFresh(pledge) && (solver.isReady(pledge) || round.appliedBy.contains(pledge.organizationId))));
+                ? mayRestOnRetiredOwners
+                : isFresh(pledge) && (solver.isReady(pledge) || round.appliedBy.contains(pledge.organizationId)));
     }
 
     private Predicate<HomePledge> matchHolding(Predicate<HomePledge> filter) {

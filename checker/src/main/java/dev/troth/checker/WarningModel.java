@@ -81,7 +81,14 @@ final class WarningModel {
         }
         switch (event.getKindCase()) {
             case WARNING_SENT -> applyWarning(event.getWarningSent(), timeMillis);
-            case APPLIED, ACTIVATED, ACTIVATION_APPLIED, EFFECT_REPORTED, NOTICE_SENT -> changeMillis = timeMillis;
+            case APPLIED,
+                    ACTIVATED,
+                    ACTIVATION_APPLIED,
+                    EFFECT_REPORTED,
+                    NOTICE_SENT,
+                    STANDBY_CALLED,
+                    ACKNOWLEDGEMENT_TIMED_OUT,
+                    PARTICIPANT_RETIRED -> changeMillis = timeMillis;
             case OWNER_REACHABILITY_CHANGED -> {
                 unreachableIds = Set.copyOf(event.getOwnerReachabilityChanged().getUnreachableOrganizationsList());
                 changeMillis = timeMillis;
@@ -94,7 +101,7 @@ final class WarningModel {
     void checkIsCurrent(long timeMillis) {
         // The home's delay grows with the size of the round. This is an upper bound.
         long delayMillis = MIN_UPDATE_DELAY_MILLIS + round.sumOfferBytes() / OFFER_BYTES_PER_DELAY_MILLISECOND;
-        if (Math.max(getTimeoutMillis(), changeMillis + delayMillis) > timeMillis || awaitsNotice()) {
+        if (Math.max(getTimeoutMillis(), changeMillis + delayMillis) > timeMillis) {
             return;
         }
         Warning expected = computeWarning();
@@ -155,7 +162,7 @@ final class WarningModel {
             violations.add(
                     WARNINGS, "round %s warned at %d, before its timeout or without a change", round.id, timeMillis);
         }
-        if (awaitsNotice()) {
+        if (awaitsNotice() && round.pledges.stream().noneMatch(HomePledge::isCallable)) {
             violations.add(WARNINGS, "round %s warned at %d, before a notice that was due", round.id, timeMillis);
         }
         sentWarnings.add(warning);
@@ -200,7 +207,9 @@ final class WarningModel {
     private Warning computeWarning() {
         RoundSolver solver = round.getSolver();
         BitSet assured = solver.solveCalled(pledge -> isConfirmed(pledge) && pledge.isLive());
-        BitSet live = solver.solveCalled(HomePledge::isLive);
+        BitSet live = awaitsNotice()
+                ? solver.select(pledge -> pledge.isCommitted() && pledge.isLive())
+                : solver.solveCalled(HomePledge::isLive);
         Warning.Builder warning = Warning.newBuilder().setAssuredKw(solver.sumCalledKw(assured));
         Set<String> silentIds = new TreeSet<>();
         Set<String> waitingIds = new TreeSet<>();
@@ -224,6 +233,11 @@ final class WarningModel {
                         warning.addRepeatedField(status.getField(), pledge.number);
                     }
                 });
+        if (waitingIds.isEmpty() && awaitsNotice()) {
+            round.pledges.stream()
+                    .filter(HomePledge::isCallable)
+                    .forEach(pledge -> waitingIds.add(pledge.organizationId));
+        }
         return warning.addAllUnconfirmedOrganizations(silentIds.isEmpty() ? waitingIds : silentIds)
                 .build();
     }

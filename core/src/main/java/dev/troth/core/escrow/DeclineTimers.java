@@ -86,7 +86,7 @@ final class DeclineTimers {
                 int index = Objects.requireNonNull(round.getPledges().findPledge(number, 0))
                         .getIndex();
                 acknowledgements.addTimer(
-                        new StoredTimers.Timer(nowMillis + withinMillis, getOwnTimerKey(round, index)));
+                        new StoredTimers.Timer(nowMillis + withinMillis, getOwnTimerKey(round.getId(), index)));
             }
         }
     }
@@ -131,7 +131,7 @@ final class DeclineTimers {
 
     /** Does for one pledge what its due timers would do, which fire only after a block's commands, and within a work limit. */
     void declineIfDue(Participation round, OwnPledge pledge, BlockContext block) {
-        String key = hasOwnTimer(pledge) ? getOwnTimerKey(round, pledge.getIndex()) : round.getId();
+        String key = hasOwnTimer(pledge) ? getOwnTimerKey(round.getId(), pledge.getIndex()) : round.getId();
         boolean standsDown =
                 pledge.isDeclinable() && isApplicable(standDowns, standDowns.findTimer(round.getId()), round, block);
         if (!standsDown
@@ -142,6 +142,12 @@ final class DeclineTimers {
         Effects effects = new Effects(round, round.getRemainingKw());
         effects.addResponse(pledge, standsDown ? createStandDownResponse(round) : createTimeoutResponse(round), block);
         recorder.accept(round, effects.getChanges());
+    }
+
+    /** Returns whether the pledge at {@code index} can be declined for a missing acknowledgement. It reads no row. */
+    boolean hasAcknowledgementTimer(String roundId, int index) {
+        return acknowledgements.findTimer(roundId) != null
+                || acknowledgements.findTimer(getOwnTimerKey(roundId, index)) != null;
     }
 
     long getNextTimerMillis() {
@@ -201,8 +207,8 @@ final class DeclineTimers {
         return pledge.isEffectIssued() && pledge.getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED;
     }
 
-    private static String getOwnTimerKey(Participation round, int index) {
-        return round.getId() + INDEX_SEPARATOR + index;
+    private static String getOwnTimerKey(String roundId, int index) {
+        return roundId + INDEX_SEPARATOR + index;
     }
 
     private static boolean hasOwnTimer(OwnPledge pledge) {

@@ -5,6 +5,8 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.escrow.page.PledgePage;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.StoredBytes;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -38,12 +40,13 @@ final class RetiredRowBudget {
 
     private final ActorTable<Participation> rounds;
     private final PledgeIndexes indexes;
+    private final DeclineTimers timers;
     private final Set<Row> chargedRows = new HashSet<>();
     private final Map<String, Long> usedBytesByToken = new HashMap<>();
     private long usedBytes;
 
-    RetiredRowBudget(ActorTable<Participation> rounds, PledgeIndexes indexes) {
-
+    RetiredRowBudget(ActorTable<Participation> rounds, PledgeIndexes indexes, DeclineTimers timers) {
+        this.timers = timers;
         this.rounds = rounds;
         this.indexes = indexes;
     }
@@ -54,16 +57,15 @@ final class RetiredRowBudget {
      * @param roundId the round that the command reads apart from those of its pledges, or empty
      */
     @Nullable
-    ApiError chargeCommand(Caller caller, Command command, String roundId, Map<String, PledgeNameRow> storedNames) {
+    ApiError chargeCommand(
+            Caller caller, Command command, String roundId, Map<String, PledgeNameRow> storedNames, Rules rules) {
         if (getTargetName(command).isEmpty() && rounds.isLive(roundId)) {
             return null;
         }
         List<Row> rows = listRows(command, roundId, storedNames);
-        // A decline reports that a plant has tripped, so it never waits.
-        boolean mayWait = command.getRespondToEffect().getResponse() != EffectResponse.EFFECT_RESPONSE_DECLINED;
-        if (mayWait
-                && !chargedRows.containsAll(rows)
-                && usedBytesByToken.getOrDefault(caller.getTokenName(), 0L) >= MAX_BYTES - usedBytes) {
+        if (!chargedRows.containsAll(rows)
+                && usedBytesByToken.getOrDefault(caller.getTokenName(), 0L) >= MAX_BYTES - usedBytes
+                && !isUrgent(command, storedNames, rules)) {
             return ApiErrors.create(
                     ERROR_CODE_OVERLOADED,
                     "commands on decided rounds with large conditions have used the caller's share of " + MAX_BYTES
@@ -81,6 +83,20 @@ final class RetiredRowBudget {
         chargedRows.clear();
         usedBytesByToken.clear();
         usedBytes = 0;
+    }
+
+    /**
+     * A decline reports that a plant has tripped. An acknowledgement that waited could miss {@code acknowledge_within},
+     * whose timer would then read and write the same rows.
+     */
+    private boolean isUrgent(Command command, Map<String, PledgeNameRow> storedNames, Rules rules) {
+        if (command.getRespondToEffect().getResponse() == EffectResponse.EFFECT_RESPONSE_DECLINED) {
+            return true;
+        }
+        NameBinding binding = command.hasRespondToEffect() && rules.has(Feature.UNTHROTTLED_ACKNOWLEDGEMENTS)
+                ? indexes.getNames().find(getTargetName(command), storedNames)
+                : null;
+        return binding != null && timers.hasAcknowledgementTimer(binding.roundId(), binding.index());
     }
 
     private List<Row> listRows(Command command, String roundId, Map<String, PledgeNameRow> storedNames) {

@@ -63,7 +63,7 @@ final class ContingencyRules {
         }
         RoundEvent next = event != null
                 ? event.build()
-                : awaitsOwners ? null : new DecidedEvaluation(round, home.freshness()).decideNextEvent();
+                : awaitsOwners ? null : new DecidedEvaluation(round, home).decideNextEvent();
         return next != null && readsFreshness()
                 ? ClosingEvaluation.addEvidence(next.toBuilder().clearFreshness(), round, home)
                 : next;
@@ -88,9 +88,11 @@ final class ContingencyRules {
             }
             return new Wait(untilMillis, PledgeSets.filter(owners, owner -> !isFresh(owner)));
         }
-        Wait wait = new DecidedEvaluation(round, home.freshness()).beginWait(probes);
+        Wait wait = new DecidedEvaluation(round, home).beginWait(probes);
+        // A timeout in the past waits for an activation, which has its own timer.
         return new Wait(
-                Math.min(wait.untilMillis(), untilMillis), PledgeSets.unite(wait.awaitedPeers(), findOverdueOwners()));
+                untilMillis > home.nowMillis() ? Math.min(wait.untilMillis(), untilMillis) : wait.untilMillis(),
+                PledgeSets.unite(wait.awaitedPeers(), findOverdueOwners()));
     }
 
     /** Returns when time alone can lead to an event. */
@@ -116,12 +118,24 @@ final class ContingencyRules {
         if (terms.getAcknowledgeWithinMillis() == 0 || !canCancelEffects()) {
             return RoundEvent.newBuilder().setAcknowledgementOverdue(toNumbers(overdue));
         }
-        // A deferred effect times out only if the notice for the others has left it its condition.
         BitSet dispatched = PledgeSets.subtract(overdue, round.getSettlement().getDeferred());
-        return dispatched.isEmpty() && round.getSettlement().isNoticeDue()
+        return dispatched.isEmpty()
+                ? decideDeferredTimeout(overdue)
+                : RoundEvent.newBuilder().setAcknowledgementTimedOut(toNumbers(dispatched));
+    }
+
+    /** A deferred effect has nothing to acknowledge, so it times out only if no notice or activation ends its deferral. */
+    private RoundEvent.@Nullable Builder decideDeferredTimeout(BitSet overdue) {
+        if (round.getSettlement().isNoticeDue()) {
+            return null;
+        }
+        RoundEvent.Builder timeout = RoundEvent.newBuilder().setAcknowledgementTimedOut(toNumbers(overdue));
+        if (!home.blockRules().has(Feature.ACTIVATION_BEFORE_TIMEOUT)) {
+            return timeout;
+        }
+        return new DecidedEvaluation(round, home).expectsActivation()
                 ? null
-                : RoundEvent.newBuilder()
-                        .setAcknowledgementTimedOut(toNumbers(dispatched.isEmpty() ? overdue : dispatched));
+                : ClosingEvaluation.addEvidence(timeout, round, home).toBuilder();
     }
 
     private RoundEvent.@Nullable Builder decideCallOrStandDown() {
@@ -214,8 +228,8 @@ final class ContingencyRules {
     }
 
     /**
-     * The wait uses at most half of the time in which a stand-down or a call is still possible. It withholds the notice
-     * and the warnings, so it also uses at most half of the time until the window starts.
+     * The wait uses at most half of the time in which a stand-down or a call is still possible. It withholds the notice,
+     * so it also uses at most half of the time until the window starts.
      */
     private long getOverdueWaitEndMillis() {
         long lossMillis = state.getLossMillis();

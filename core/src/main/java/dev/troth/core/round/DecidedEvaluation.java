@@ -3,9 +3,11 @@ package dev.troth.core.round;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundSettled;
 import java.util.BitSet;
@@ -24,11 +26,13 @@ final class DecidedEvaluation {
     private final AcceptedPledges pledges;
     private final Settlement settlement;
     private final Freshness freshness;
+    private final boolean distrustsRetiredOwners;
     private @Nullable Selection selection;
 
-    DecidedEvaluation(RoundActor round, Freshness freshness) {
+    DecidedEvaluation(RoundActor round, HomeContext home) {
         this.round = round;
-        this.freshness = freshness;
+        freshness = home.freshness();
+        distrustsRetiredOwners = home.blockRules().has(Feature.UNSUPPORTIVE_RETIRED_OWNERS);
         pledges = round.getPledges();
         settlement = round.getSettlement();
     }
@@ -56,19 +60,28 @@ final class DecidedEvaluation {
             return new Wait(TimerQueue.NEVER);
         }
         long nowMillis = freshness.getTimeMillis();
-        BitSet owners = findCommittedOwners();
-        BitSet applied = filterOwners(owners, settlement::hasApplied);
-        BitSet overdue = filterOwners(
-                applied, index -> freshness.isOverdue(round.getAudience().getOrganizationId(index)));
-        BitSet answering = PledgeSets.subtract(applied, overdue);
-        BitSet fresh = filterOwners(owners, this::isFresh);
-        if (!applied.isEmpty()
-                && !findActivatable(PledgeSets.unite(fresh, answering)).isEmpty()) {
+        BitSet applied = filterOwners(findCommittedOwners(), settlement::hasApplied);
+        BitSet answering = filterOwners(applied, this::isAnswering);
+        if (expectsActivation()) {
             answering.stream().mapToObj(round.getAudience()::getOrganizationId).forEach(probes::requestProbe);
-            return new Wait(nowMillis + PROBE_INTERVAL_MILLIS, PledgeSets.subtract(applied, fresh));
+            return new Wait(nowMillis + PROBE_INTERVAL_MILLIS, filterOwners(applied, index -> !isFresh(index)));
         }
         long endMillis = RoundTimers.getLatestWindowEndMillis(round);
-        return new Wait(nowMillis < endMillis ? endMillis : TimerQueue.NEVER, overdue);
+        return new Wait(nowMillis < endMillis ? endMillis : TimerQueue.NEVER, PledgeSets.subtract(applied, answering));
+    }
+
+    /** Returns whether an activation follows at the latest when the owners that are not overdue have answered a probe. */
+    boolean expectsActivation() {
+        BitSet owners = findCommittedOwners();
+        return owners.stream().anyMatch(settlement::hasApplied)
+                && !findActivatable(filterOwners(owners, index -> isFresh(index) || isAnswering(index)))
+                        .isEmpty();
+    }
+
+    private boolean isAnswering(int ownerIndex) {
+        return settlement.hasApplied(ownerIndex)
+                && !freshness.isOverdue(round.getOrganizationId(ownerIndex))
+                && !(distrustsRetiredOwners && round.isOwnerRetired(ownerIndex));
     }
 
     private @Nullable RoundEvent decideActivation() {
@@ -101,8 +114,9 @@ final class DecidedEvaluation {
     /** An Applied answers the Outcome as if that were a probe. Without one, an owner must be fresh since the decision. */
     private boolean isFresh(int ownerIndex) {
         if (round.isOwnerRetired(ownerIndex)) {
-            // It answers nothing more. Its pledges are declined unless their effects stand.
-            return true;
+            // It cannot report a decline. After the window, an activation only lets the effect expire and the round
+            // settle.
+            return !distrustsRetiredOwners || freshness.getTimeMillis() >= RoundTimers.getLatestWindowEndMillis(round);
         }
         String ownerId = round.getAudience().getOrganizationId(ownerIndex);
         long decidedMillis = Objects.requireNonNull(round.getOutcome()).getDecidedAtMillis();

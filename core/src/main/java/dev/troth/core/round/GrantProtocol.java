@@ -22,7 +22,7 @@ enum GrantProtocol implements RoundProtocol {
         if (round.getOutcome() != null) {
             Contingency contingency = round.findContingency();
             return contingency == null
-                    ? new DecidedEvaluation(round, home.freshness()).decideNextEvent()
+                    ? new DecidedEvaluation(round, home).decideNextEvent()
                     : new ContingencyRules(round, contingency, home).decideNextEvent();
         }
         return home.nowMillis() < round.getDeadlineMillis()
@@ -35,7 +35,7 @@ enum GrantProtocol implements RoundProtocol {
         if (round.getOutcome() != null) {
             Contingency contingency = round.findContingency();
             return contingency == null
-                    ? new DecidedEvaluation(round, home.freshness()).beginWait(probes)
+                    ? new DecidedEvaluation(round, home).beginWait(probes)
                     : new ContingencyRules(round, contingency, home).beginWait(probes);
         }
         return round.isOpen() ? EarlyGrants.beginWait(round, home, probes) : ClosingWait.beginWait(round, home, probes);

@@ -3,6 +3,8 @@ package dev.troth.core.round;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
@@ -32,23 +34,28 @@ final class WarningRules {
     }
 
     /** Returns null if the round's last warning, or the absence of one, is still accurate. */
-    static @Nullable RoundEvent decideWarning(RoundActor round, long nowMillis) {
+    static @Nullable RoundEvent decideWarning(RoundActor round, Rules blockRules, long nowMillis) {
         Assurance assurance = round.findAssurance();
         if (assurance == null || nowMillis < getTimeoutMillis(round)) {
             return null;
         }
         AcceptedPledges pledges = round.getPledges();
         Selection selection = round.captureSelection(pledges).get();
-        BitSet live = selection.solve(PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined()));
+        BitSet standbyOwners = findAwaitedStandbyOwners(round, blockRules);
+        BitSet undeclined = PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined());
+        // A false condition cancels its effect only with the notice. Until then a call can restore it.
+        BitSet live = standbyOwners.isEmpty() ? selection.solve(undeclined) : undeclined;
         BitSet confirmed = assurance.selectConfirmed(pledges);
         BitSet assured = selection.solve(confirmed);
         BitSet deferred = PledgeSets.intersect(live, round.getSettlement().getDeferred());
         BitSet unconfirmed = PledgeSets.subtract(live, PledgeSets.unite(confirmed, deferred));
 
         Warning.Builder builder = Warning.newBuilder().setAssuredKw(selection.getTotalKw(assured));
-        findUnconfirmedOwners(round, unconfirmed, deferred).stream()
-                .mapToObj(round.getAudience()::getOrganizationId)
-                .forEach(builder::addUnconfirmedOrganizations);
+        BitSet unconfirmedOwners = findUnconfirmedOwners(round, unconfirmed, deferred);
+        (unconfirmedOwners.isEmpty() ? standbyOwners : unconfirmedOwners)
+                .stream()
+                        .mapToObj(round.getAudience()::getOrganizationId)
+                        .forEach(builder::addUnconfirmedOrganizations);
         PledgeSets.forEachNumber(unconfirmed, builder::addUnacknowledgedNumbers);
         PledgeSets.forEachNumber(
                 PledgeSets.subtract(live, PledgeSets.unite(assured, unconfirmed)), builder::addAtRiskNumbers);
@@ -65,6 +72,16 @@ final class WarningRules {
         return round.newLinkedEvent()
                 .setWarningSent(previous == null ? warning : WarningUpdates.createUpdate(previous, warning))
                 .build();
+    }
+
+    /** Returns the owners of the callable standby while a notice waits for a call, and otherwise an empty set. */
+    static BitSet findAwaitedStandbyOwners(RoundActor round, Rules blockRules) {
+        Contingency contingency = round.findContingency();
+        return contingency != null
+                        && round.getSettlement().isNoticeDue()
+                        && blockRules.has(Feature.STANDBY_WAIT_WARNINGS)
+                ? round.getPledges().findOwners(contingency.getCallable())
+                : new BitSet(0);
     }
 
     /** An unreachable owner warns its own agents, so it causes no Warning while the target and the others are assured. */

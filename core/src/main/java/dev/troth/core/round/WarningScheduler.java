@@ -48,7 +48,8 @@ public final class WarningScheduler {
         if (event.hasDecided() && log.getRules().has(Feature.OWNER_MONITORING)) {
             owners.addRound(round);
         }
-        if (assurance.mayWarn()) {
+        if (assurance.mayWarn()
+                || !WarningRules.findAwaitedStandbyOwners(round, log.getRules()).isEmpty()) {
             timers.addTimer(new StoredTimers.Timer(
                     WarningRules.getEvaluationMillis(round, log.getTimeMillis()), round.getId()));
         } else {
@@ -64,14 +65,10 @@ public final class WarningScheduler {
         while (work < workLimit && (timer = timers.pollDue(log.getTimeMillis())) != null) {
             RoundActor round = Objects.requireNonNull(rounds.find(timer.roundId()));
             if (round.getSettlement().isNoticeDue()) {
-                // A warning omits the pledges that this notice names, so it must not arrive first.
+                // A notice that need not wait for standby cancels its pledges before the warning omits them.
                 evaluator.accept(round);
             }
-            // The event of a notice that still waits sets the timer again.
-            RoundEvent event =
-                    round.getSettlement().isNoticeDue() && log.getRules().has(Feature.NOTICE_BEFORE_WARNING)
-                            ? null
-                            : WarningRules.decideWarning(round, log.getTimeMillis());
+            RoundEvent event = WarningRules.decideWarning(round, log.getRules(), log.getTimeMillis());
             if (event != null) {
                 recorder.accept(round, event);
             }

@@ -157,8 +157,14 @@ public enum Feature {
     WARNINGS(4),
     /** A home probes the owners of the effects that it finalizes, and assures none of an unreachable or retired owner. */
     OWNER_MONITORING(5),
-    /** A warning waits for a notice that waits for the probe before a standby call. */
-    NOTICE_BEFORE_WARNING(5),
+    /** While a notice waits for a standby call, the effects that it would cancel have a warning. */
+    STANDBY_WAIT_WARNINGS(5),
+    /** A deferred effect does not time out while its activation awaits only the answers of owners that are not overdue. */
+    ACTIVATION_BEFORE_TIMEOUT(5),
+    /** In a round with grants, a deferred effect that rests on a retired owner is withheld until it expires. */
+    UNSUPPORTIVE_RETIRED_OWNERS(5),
+    /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} is running. */
+    UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** A response follows its effect's due timers, and an outage until the window's end skips no stand-down. */
     CHECKED_DEADLINES(5),
     /** A default audience omits the members that are not known to have warnings. */

@@ -16,7 +16,9 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_CLEARED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
@@ -29,7 +31,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -106,10 +107,9 @@ class FaultPairSweepTest {
                 .anyMatch(input -> input.first().kind() == FaultKind.RETIRED_BY_HOME);
     }
 
-    /** The plant has a warning in time. The sample omits this case, so a run of all cases fails at it. */
+    /** The sample omits this case. */
     @Test
-    @Tag("known-issue")
-    void issuesADeferredEffectThatRestsOnARetiredOwner() {
+    void withholdsADeferredEffectThatRestsOnARetiredOwnerUntilItExpires() {
         Run run = new Run(
                 Rules.NEWEST,
                 new Case(
@@ -120,10 +120,12 @@ class FaultPairSweepTest {
                         WINDOW_START));
 
         assertThat(run.measureUnreportedMillis()).isLessThanOrEqualTo(DETECTION_MILLIS);
-        assertThat(run.listViolations())
-                .singleElement()
-                .asString()
-                .contains("home:pledge was told to act and got no notice", "rests on a pledge that was silent");
+        assertThat(run.listViolations()).isEmpty();
+        assertThat(run.listEffects("home")).isEmpty();
+        assertThat(run.federation.getOrganization("home").notices)
+                .extracting(EffectNotice::getReason)
+                .containsExactly(NoticeReason.NOTICE_REASON_EXPIRED);
+        assertThat(run.getRound(ROUND_ID).getSettled()).isTrue();
     }
 
     private static List<Case> listUnreportedCases(Rules rules) {

@@ -197,7 +197,8 @@ class StandDownTest extends ContingencyScenario {
         assertThat(federation.getOrganization("east").warnings)
                 .filteredOn(warning -> warning.getEffectId().equals("east:hydro"))
                 .extracting(EffectWarning::getReason)
-                .containsExactly(WARNING_REASON_CONDITION_AT_RISK);
+                // The second one names the standby owners in place of the smelter's.
+                .containsExactly(WARNING_REASON_CONDITION_AT_RISK, WARNING_REASON_CONDITION_AT_RISK);
     }
 
     @Test

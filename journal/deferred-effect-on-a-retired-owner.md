@@ -1,0 +1,14 @@
+# A deferred effect was issued on a retired owner
+
+**Found by** a model that ran every case of `FaultPairSweepTest`. A plant's effect waited for a partitioned owner. Meanwhile the home retired another owner, whose acknowledged effect it also needed. When the partition ended, the effect was issued, with only a warning.
+
+**Cause.** A retired owner counted as fresh for ever, so that the round could settle. But it cannot report a decline, so nothing may newly rest on it.
+
+**Fix** (`UNSUPPORTIVE_RETIRED_OWNERS`, blocks of rules version 5, rounds from version 4). It counts only once the window has ended by every clock. The effect stays deferred, as for any silent owner, and the activation after the window lets it expire.
+The history checker had the same exception for retired owners, and now has it only after the window.
+
+**Rejected without a run.** Cancelling the effect at the retirement. `CONDITION_LOST` would be false, because the acknowledged effect stands, and the audit tests that. A decline as `RETIRED` tells a participant of 0.4.0 that it was itself retired.
+
+**Cost** (argued). The round settles only after its window. The agent has the warning `CONDITION_AT_RISK` until then, and gets `EXPIRED`. Rounds of versions 1 to 3 keep the fault.
+
+**Test.** `FaultPairSweepTest.withholdsADeferredEffectThatRestsOnARetiredOwnerUntilItExpires`, which asserted the violation before.
