@@ -15,7 +15,8 @@
 | The review said "Cap: None" for a round with only a maximum | It did not apply the default | It shows the maximum |
 | Cancelled effects pushed live deliveries to later pages | They were sorted by start alone | They come last. Hiding them was rejected, because an operator must see that a plant should stop |
 
-**Still open.** A refusal that only the server can make is shown in the API's words, with field names and milliseconds.
+**A refusal that only the server can make** was shown with the API's field names, UTC and milliseconds. `round-refusal.js` restates it with the form's titles, its time zone and seconds. Repeating the server's
+checks in the form was rejected: they depend on the rules version and on block time, and would exist twice. The test is `ConsoleStandbyTest.showsARefusalInTheTermsOfTheForm`.
 
 **Cost.** Ending a round now takes one more field. `ConsoleContingencyTest` had pressed Enter after the reason; it now expects the refusal, and then types `now`.
 

@@ -1,14 +1,11 @@
 package dev.troth.cli.console;
 
 import java.time.Duration;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ConsoleAudienceTest extends ConsoleScenario {
-    /** The summary should name org-03 as omitted, as the {@code troth} command does. */
     @Test
-    @Tag("known-issue")
-    void showsAllOrganizationsAlthoughTheAudienceOmitsAMember() {
+    void namesTheMembersThatTheAudienceOmits() {
         String roundId = openRound("partial", Duration.ofHours(1));
         // Only a federation that began before rules version 4 omits members, and this cluster did not. The edited
         // product shows that the page has rendered an edited response.
@@ -19,7 +16,7 @@ class ConsoleAudienceTest extends ConsoleScenario {
 
         browser.setFragment("#/rounds/" + roundId);
 
-        browser.waitForText("main", "Product edited", "Organizations All Rules version");
-        browser.waitForNoText("main", "org-03");
+        browser.waitForText(
+                "main", "Product edited", "Organizations All except org-03, not known to have rules version 4");
     }
 }

@@ -8,7 +8,6 @@ import dev.troth.proto.Role;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -65,10 +64,8 @@ class ConsoleStandbyTest extends ConsoleScenario {
         browser.waitForText("#pledges tbody", "12 kWh");
     }
 
-    /** Passes while the fault exists. */
     @Test
-    @Tag("known-issue")
-    void showsARefusalOfTheFormInTheTermsOfTheApi() {
+    void showsARefusalInTheTermsOfTheForm() {
         LocalDateTime deadline = LocalDateTime.now(ZoneOffset.UTC).plusDays(1);
         var format = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm");
         browser.setFragment("#/open");
@@ -82,7 +79,10 @@ class ConsoleStandbyTest extends ConsoleScenario {
         browser.clickControl("Review");
         browser.clickControl("Open the round");
 
-        browser.waitForText("main", "required_kw");
+        browser.waitForText(
+                "main",
+                "\"Stand down below\" applies only until 30 s before \"Delivery starts\", which must therefore be after "
+                        + deadline.format(format) + ":30");
     }
 
     /** Commits NAME-a and NAME-b of the participant, and keeps a pledge of the home on standby. */

@@ -2,6 +2,7 @@ import { encodeUrl } from './api.js';
 import { html } from './dom.js';
 import { formatInteger, formatPower } from './quantities.js';
 import { createDraft, editDraft, listRoundOptions, parseDraft } from './round-draft.js';
+import { formatRoundRefusal } from './round-refusal.js';
 import { isDecided } from './round-state.js';
 import { expiresWithWindow } from './rules.js';
 import { formatCountdown, formatTime, getDisplayTimeZone } from './time.js';
@@ -115,7 +116,7 @@ export class OpenRoundPage {
         ['Delivery ends', formatInBothZones(terms.window.end)],
         ['Closes in', formatCountdown(Math.max(0, terms.deadline - this.#session.getClockMillis()))],
         ['Abort if undecided at', terms.decide_by && formatInBothZones(terms.decide_by)],
-        ['Organizations', terms.audience?.join(', ') ?? 'All'],
+        ['Organizations', terms.audience?.join(', ') ?? 'Every member that can take part'],
         ['Product', terms.product ?? 'shed'],
         ...listRoundOptions(terms, formatExactPower),
       ]),
@@ -135,7 +136,7 @@ export class OpenRoundPage {
           `Only resources whose product is exactly "${terms.product}" add to the total.`,
           'Those with the default, "shed", add 0 MW.',
         ),
-      this.#sendError && renderSendError(this.#sendError),
+      this.#sendError && renderSendError(this.#sendError, timeZone),
       footer(
         { class: 'toolbar' },
         renderButton('Edit', () => this.#returnToForm(), { disabled: this.#isSending }),
@@ -169,12 +170,12 @@ export class OpenRoundPage {
   }
 }
 
-function renderSendError(error) {
+function renderSendError(error, timeZone) {
   return error.isResultUnknown
     ? renderNotice(
         'warning',
         'The round may be open:',
         `${error.message}. Send it again unchanged; one name opens one round.`,
       )
-    : renderNotice('critical', 'Refused:', error.message);
+    : renderNotice('critical', 'Refused:', error.code ? formatRoundRefusal(error.message, timeZone) : error.message);
 }

@@ -46,7 +46,7 @@ export function renderRoundSummary(session, round, index) {
       ['Reported as delivered', round.delivery_count && `${formatInteger(round.delivered_kwh ?? 0)} kWh`],
       ['Opened by', round.opened_by],
       ['Cancelled by', round.cancelled_by],
-      ['Organizations', round.audience ? formatIds(round.audience, 8) : 'All'],
+      ['Organizations', formatAudience(round)],
       ['Rules version', round.rules_version],
     ]),
   );
@@ -165,4 +165,11 @@ function renderMeter(round) {
     renderMarker('Target', round.target_kw, 11),
     round.cap_kw && renderMarker('Cap', round.cap_kw, 57),
   );
+}
+
+function formatAudience({ audience, omitted_organizations: omittedIds }) {
+  if (omittedIds) {
+    return `All except ${formatIds(omittedIds, 8)}, not known to have rules version 4`;
+  }
+  return audience ? formatIds(audience, 8) : 'All';
 }
