@@ -11,9 +11,12 @@ version 1, which has no notices. A plant declined, and the plant that required i
 the home's view list them in `omitted_organizations`, and `troth open` prints them with the reason. Omitting every unheard member would empty a new federation's audiences, and
 assuming the newest version would send a newcomer messages that it rejects.
 
-**Still open.** An `audience` that names such a member gets its older rules, and the reply shows that `rules_version`. I built a retryable refusal for a named member that has never sent a message.
-It also refused the rounds with which the random tests cover old rounds in new blocks (33 of 400 seeds of `RandomClosingTest`), and I had no time to rework those without losing that coverage.
+**An explicit audience** that names such a member gets 400, with the member's id. My first attempt was a retryable refusal, and I gave it up because 33 of 400 seeds of `RandomClosingTest`
+opened old rounds in new blocks that way. The second is not retryable: the `troth` command would retry for 30 s and report an unknown result, although nothing was opened, and the member may need months to upgrade.
+An option that a member lacks already got 400.
 
-**Tests.** `MinimumRoundVersionTest`, which also has the known issue. `OldRoundTest`, `OldRoundRetryTest`, `ConcurrentDeclineTest`, `ShortWindowTest` and the simulation's liveness probe now name the audience that they used to get by default.
+**Tests.** `MinimumRoundVersionTest`. An old round now reaches a block of version 5 only if it opened before the activation, or at an old home, so the tests do the same: `OldRoundTest`, `OldRoundRetryTest`,
+`ConcurrentDeclineTest`, `ShortWindowTest` and `ClosingWorkload` open it while the home has version 4, and activate version 5 before any pledge. In the simulation's liveness probe, a home of version 5 leaves such a member out.
+That member's own round still needs both streams between the two.
 
-**Cost.** A member that still has version 3 takes no part in a default round of a home with version 5. So every organization should have version 4 before any activates version 5.
+**Cost.** A member that still has version 3 takes no part in a round of a home with version 5. So every organization should have version 4 before any activates version 5.

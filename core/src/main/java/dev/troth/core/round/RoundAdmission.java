@@ -95,6 +95,13 @@ public final class RoundAdmission {
                     newerField + " needs rules version 4 in the whole audience; upgrade or leave out "
                             + ViewText.truncate(String.join(", ", olderIds)));
         }
+        List<String> outdatedIds = listOutdatedMembers(terms.getAudienceList());
+        if (!outdatedIds.isEmpty()) {
+            return Refusals.refuse(
+                    ERROR_CODE_INVALID_ARGUMENT,
+                    "audience needs rules version 4, which has the warnings; start, upgrade or leave out "
+                            + ViewText.truncate(String.join(", ", outdatedIds)));
+        }
         long earliestStartMillis = terms.getDeadlineMillis()
                 + terms.getAcknowledgeWithinMillis()
                 + Limits.DELIVERY_MARGIN_MILLIS

@@ -23,6 +23,7 @@ import static dev.troth.proto.Escrow.ESCROW_FIRM;
 import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -73,6 +74,11 @@ final class ClosingWorkload {
     private final int conditionPercent;
     private final Map<String, Integer> linkDelaysMillis = new HashMap<>();
     private final List<Step> steps = new ArrayList<>();
+    private final Rules newestRules;
+
+    /** A home of rules version 5 opens no round with a member that lacks version 4, so these precede its activation. */
+    private final List<Runnable> oldRoundOpenings = new ArrayList<>();
+
     private int pledgeCount;
 
     ClosingWorkload(long seed, EscrowLimits limits) {
@@ -80,6 +86,7 @@ final class ClosingWorkload {
     }
 
     ClosingWorkload(long seed, Rules newestRules, EscrowLimits limits) {
+        this.newestRules = newestRules;
         random = new SplittableRandom(seed);
         hasOlderVersions = drawChance(30);
         olderIds = IntStream.range(1, newestRules.getVersion())
@@ -95,8 +102,14 @@ final class ClosingWorkload {
                         .toArray(String[]::new));
         for (TestOrganization organization : federation.getOrganizations()) {
             int olderIndex = olderIds.indexOf(organization.id);
-            organization.rules = olderIndex < 0 ? newestRules : Rules.decode(olderIndex + 1);
+            organization.rules = olderIndex < 0
+                    ? newestRules.limitTo(isActivationDeferred() ? 4 : newestRules.getVersion())
+                    : Rules.decode(olderIndex + 1);
         }
+    }
+
+    private boolean isActivationDeferred() {
+        return hasOlderVersions && newestRules.has(Feature.MINIMUM_ROUND_VERSION);
     }
 
     void run() {
@@ -106,13 +119,19 @@ final class ClosingWorkload {
         }
         federation.runFor(2_000);
         linkDelaysMillis.put(choose(NEWEST_IDS), choose(List.of(0, 0, 0, 100, 400, 900, 2_200)));
-        linkDelaysMillis.forEach(federation::delayLinks);
         for (int index = random.nextInt(1, 6); index > 0; index--) {
             planRound(Identifiers.join(choose(NEWEST_IDS), "round" + index));
         }
         for (int count = random.nextInt(4); count > 0; count--) {
             planOutage();
         }
+        if (isActivationDeferred()) {
+            oldRoundOpenings.forEach(Runnable::run);
+            NEWEST_IDS.forEach(id -> federation.getOrganization(id).rules = newestRules);
+            federation.storeCheckpoints();
+            federation.runFor(2_000);
+        }
+        linkDelaysMillis.forEach(federation::delayLinks);
         steps.sort(Comparator.comparingLong(Step::timeMillis));
         for (Step step : steps) {
             federation.runUntil(step.timeMillis());
@@ -154,6 +173,9 @@ final class ClosingWorkload {
         }
         roundIds.add(roundId);
         planCommand(federation.getTimeMillis(), roundId, createOpen(roundId, terms));
+        if (isActivationDeferred() && terms.getAudienceCount() > NEWEST_IDS.size()) {
+            oldRoundOpenings.add(steps.removeLast().action());
+        }
         if (drawChance(5)) {
             planCommand(drawTimeMillis(deadlineMillis), roundId, createCancel(roundId));
         }

@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Condition;
@@ -228,16 +229,24 @@ class ConcurrentDeclineTest extends Scenario {
         List.of("home", "east", "west").forEach(id -> federation.getOrganization(id).rules = Rules.NEWEST);
         federation.getOrganization("north").rules = roundRules;
         federation.getOrganization("home").rules = homeRules;
-        putResources(40, "home:plant", "east:plant", "west:plant", "west:battery", "north:plant");
-        List.of("east:plant", "west:plant")
-                .forEach(id -> putResource(id, createResourceTerms(40).setZone("coast")));
-        openRoundWithAllMembers("home:earlier", createRoundTerms(3).setDeadlineMillis(START + 1_000));
-        List.of("east:plant", "west:battery", "north:plant")
-                .forEach(id -> submitAccepted("home:earlier", "e", createFirm(id, 1)));
-        // The longer round trip makes the answer to the next early request arrive before the deadline.
-        federation.isolate("west", START + 1_300);
-        federation.runUntil(START + 2_000);
-        federation.openRound(ROUND, createRoundTerms(20).setConfirmFirmPledges(confirmsFirmPledges));
+        runBeforeHomeHasVersion5(() -> {
+            putResources(40, "home:plant", "east:plant", "west:plant", "west:battery", "north:plant");
+            List.of("east:plant", "west:plant")
+                    .forEach(id -> putResource(id, createResourceTerms(40).setZone("coast")));
+            openRound("home:earlier", createRoundTerms(3).setDeadlineMillis(START + 1_000));
+            List.of("east:plant", "west:battery", "north:plant")
+                    .forEach(id -> submitAccepted("home:earlier", "e", createFirm(id, 1)));
+            // The longer round trip makes the answer to the next early request arrive before the deadline.
+            federation.isolate("west", START + 1_300);
+            federation.runUntil(START + 2_000);
+        });
+        Runnable openRound =
+                () -> federation.openRound(ROUND, createRoundTerms(20).setConfirmFirmPledges(confirmsFirmPledges));
+        if (roundRules.has(Feature.WARNINGS)) {
+            openRound.run();
+        } else {
+            runBeforeHomeHasVersion5(openRound);
+        }
         federation.runFor(100);
         assertThat(getRound(ROUND).getRulesVersion()).isEqualTo(roundRules.getVersion());
         submitAccepted(ROUND, "p", createFirm("west:plant", 30));

@@ -1,20 +1,24 @@
 package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.ADMIN;
+import static dev.troth.core.machine.Requests.OPERATOR;
+import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.TestFederation.SCRIPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The federation began with version 1. North is at version 3, and the scripted member has never sent a message. */
 final class MinimumRoundVersionTest extends Scenario {
@@ -47,12 +51,18 @@ final class MinimumRoundVersionTest extends Scenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"north, 3", SCRIPTED + ", 1"})
-    @Tag("known-issue")
-    void opensARoundWithoutWarningsIfItsAudienceNamesSuchAMember(String memberId, int expectedVersion) {
-        openRound("home:r", createTerms().addAudience(memberId));
+    @ValueSource(strings = {"north", SCRIPTED})
+    void refusesAnAudienceThatNamesSuchAMember(String memberId) {
+        RoundTerms.Builder terms = createTerms().addAudience("west").addAudience(memberId);
 
-        assertThat(getRound("home:r").getRulesVersion()).isEqualTo(expectedVersion);
+        ApiError refusal = getRefusal(federation.execute("home", OPERATOR, createOpen("home:r", terms)));
+
+        assertThat(refusal.getCode()).isEqualTo(ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
+        assertThat(refusal.getMessage())
+                .isEqualTo("audience needs rules version 4, which has the warnings; start, upgrade or leave out "
+                        + memberId);
+        openRound("home:r", createTerms().addAudience("west"));
+        assertThat(getRound("home:r").getRulesVersion()).isEqualTo(4);
     }
 
     private static RoundTerms.Builder createTerms() {

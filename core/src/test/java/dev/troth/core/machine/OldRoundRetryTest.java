@@ -50,8 +50,10 @@ class OldRoundRetryTest extends Scenario {
         for (String id : upgradedIds) {
             federation.getOrganization(id).rules = Rules.NEWEST;
         }
-        putResources(100, "east:plant");
-        openRoundWithAllMembers(ROUND, createRoundTerms(40));
+        runBeforeHomeHasVersion5(() -> {
+            putResources(100, "east:plant");
+            openRound(ROUND, createRoundTerms(40));
+        });
         submitAccepted(
                 ROUND,
                 "conditional",

@@ -152,11 +152,14 @@ class OldRoundTest extends Scenario {
 
     private void openRoundWithPledges(long targetKw) {
         List.of("home", "east", "west").forEach(id -> federation.getOrganization(id).rules = Rules.NEWEST);
-        putResources(80, "home:plant", "east:plant", "west:plant", "north:plant");
-        openRoundWithAllMembers(
-                ROUND,
-                createRoundTerms(targetKw)
-                        .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
+        runBeforeHomeHasVersion5(() -> {
+            putResources(80, "home:plant", "east:plant", "west:plant", "north:plant");
+            openRound(
+                    ROUND,
+                    createRoundTerms(targetKw)
+                            .setWindow(
+                                    Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(END)));
+        });
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createFirm("east:plant", 20).setCondition(requirePledge("west:p")));
         submitAccepted(ROUND, "p", createFirm("west:plant", 1));

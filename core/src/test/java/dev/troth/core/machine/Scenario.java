@@ -76,10 +76,16 @@ abstract class Scenario {
         federation.runFor(REPLY_MILLIS);
     }
 
-    /** Names every member, because from rules version 5 the default audience omits those that lack version 4. */
-    void openRoundWithAllMembers(String roundId, RoundTerms.Builder terms) {
-        federation.getOrganizations().forEach(member -> terms.addAudience(member.id));
-        openRound(roundId, terms.addAudience(TestFederation.SCRIPTED));
+    /**
+     * Runs {@code openRounds} with the home at rules version 4 or earlier, and then lets it activate its own rules.
+     * A home of version 5 opens no round with a member that lacks version 4, but it still closes one.
+     */
+    void runBeforeHomeHasVersion5(Runnable openRounds) {
+        TestOrganization home = federation.getOrganization("home");
+        Rules homeRules = home.rules;
+        home.rules = homeRules.limitTo(4);
+        openRounds.run();
+        home.rules = homeRules;
     }
 
     CommandResult submitPledge(String roundId, String name, PledgeTerms.Builder terms) {

@@ -86,12 +86,15 @@ class ShortWindowTest extends Scenario {
         federation.getOrganization("home").rules = homeRules;
         federation.getOrganization("east").rules = ownerRules;
         federation.getOrganization("east").clockOffsetMillis = 1_500;
-        federation.storeCheckpoints();
-        putResources(40, "home:plant", "east:plant");
-        openRoundWithAllMembers(
-                ROUND,
-                createRoundTerms(targetKw)
-                        .setWindow(Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(DEADLINE + spanMillis)));
+        runBeforeHomeHasVersion5(() -> {
+            federation.storeCheckpoints();
+            putResources(40, "home:plant", "east:plant");
+            openRound(
+                    ROUND,
+                    createRoundTerms(targetKw)
+                            .setWindow(
+                                    Window.newBuilder().setStartMillis(DEADLINE).setEndMillis(DEADLINE + spanMillis)));
+        });
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
     }
 }

@@ -15,6 +15,7 @@ import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
@@ -106,13 +107,19 @@ final class TestFederation {
         return organizations.values();
     }
 
-    /** Once the home tracks versions, leaves out {@link #SCRIPTED}, which never upgrades and would hold the round back. */
+    /**
+     * Once the home tracks versions, leaves out {@link #SCRIPTED}, which never upgrades and would hold the round back.
+     * From rules version 5 the home refuses a member that lacks version 4, and the round gets the default audience.
+     */
     void openRound(String roundId, RoundTerms.Builder terms) {
         TestOrganization home = getOwner(roundId);
         if (home.rules.has(Feature.ROUND_VERSIONS)) {
             terms.addAllAudience(organizations.keySet());
         }
-        execute(home.id, OPERATOR, createOpen(roundId, terms));
+        if (execute(home.id, OPERATOR, createOpen(roundId, terms)) instanceof CommandResult.Refused(ApiError error)
+                && error.getMessage().startsWith("audience needs rules version 4")) {
+            execute(home.id, OPERATOR, createOpen(roundId, terms.clearAudience()));
+        }
     }
 
     /** Each organization activates each version up to {@code lastRules} at a random height, or never. */

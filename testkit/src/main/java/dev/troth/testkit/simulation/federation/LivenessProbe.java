@@ -1,5 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
@@ -12,11 +14,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * After healing, opens one round at each organization that needs a pledge from every organization, so that it can
  * finalize only if every stream flows. A round that misses a pledge is followed by another.
+ *
+ * <p>A home of rules version 5 cannot name an organization that lacks version 4. That organization's own round needs
+ * both streams between the two.
  */
 final class LivenessProbe {
     private static final String RESOURCE_NAME = "probe";
@@ -25,11 +31,13 @@ final class LivenessProbe {
 
     private final RunContext context;
     private final List<OrganizationClient> clients;
+    private final Function<String, Rules> getActiveRules;
     private final SortedMap<String, String> lastResultsByHome = new TreeMap<>();
     private int roundCount;
 
-    LivenessProbe(RunContext context, List<OrganizationClient> clients) {
+    LivenessProbe(RunContext context, List<OrganizationClient> clients, Function<String, Rules> getActiveRules) {
         this.context = context;
+        this.getActiveRules = getActiveRules;
         this.clients = clients;
     }
 
@@ -50,17 +58,21 @@ final class LivenessProbe {
     private void openRound(OrganizationClient home) {
         String name = "probe-" + ++roundCount;
         String roundId = Identifiers.join(home.getOrganizationId(), name);
+        boolean needsWarnings = getActiveRules.apply(home.getOrganizationId()).has(Feature.MINIMUM_ROUND_VERSION);
+        List<OrganizationClient> members = clients.stream()
+                .filter(client -> !needsWarnings
+                        || getActiveRules.apply(client.getOrganizationId()).has(Feature.WARNINGS))
+                .toList();
         var terms = RoundTerms.newBuilder()
-                .setTargetKw(clients.size())
+                .setTargetKw(members.size())
                 .setDeadlineMillis(context.getSimulation().getWallMillis() + OPEN_DURATION.toMillis())
                 .setWindow(TermsGenerator.createWindow(0, 1))
-                // A default audience would omit an organization that has not upgraded to rules version 4.
-                .addAllAudience(clients.stream()
+                .addAllAudience(members.stream()
                         .map(OrganizationClient::getOrganizationId)
                         .toList())
                 .build();
         home.openRound(name, terms, _ -> {});
-        context.schedule(ANNOUNCEMENT_DELAY, () -> clients.forEach(client -> submitPledge(client, roundId)));
+        context.schedule(ANNOUNCEMENT_DELAY, () -> members.forEach(client -> submitPledge(client, roundId)));
         context.schedule(OPEN_DURATION, () -> pollOutcome(home, roundId));
     }
 

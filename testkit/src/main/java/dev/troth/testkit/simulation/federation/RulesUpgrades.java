@@ -79,6 +79,10 @@ final class RulesUpgrades {
         context.incrementCounter("completed.upgrade");
     }
 
+    Rules getActiveRules(String organizationId) {
+        return activatedRules.getOrDefault(organizationId, context.getInitialRules());
+    }
+
     private @Nullable String describeUnfinishedUpgrade() {
         for (SimulatedOrganization organization : federation.getOrganizations()) {
             if (activatedRules.get(organization.getId()) != Rules.NEWEST) {

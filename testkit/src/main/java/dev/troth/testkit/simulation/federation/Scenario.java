@@ -161,7 +161,10 @@ public final class Scenario {
     /** The faulty organization keeps sending until the probe has passed: it must block no other stream. */
     private void waitUntilRecovered() {
         context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
-        var probe = new LivenessProbe(context, workload.getClients());
+        var probe = new LivenessProbe(
+                context,
+                workload.getClients(),
+                upgrades == null ? _ -> context.getInitialRules() : upgrades::getActiveRules);
         Runnable restoreLinks = cutLeadersFromPeers();
         probe.start();
         context.runUntilClear(probe::describeUnfinishedRounds, LIVENESS_TIMEOUT);
