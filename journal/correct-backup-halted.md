@@ -15,4 +15,4 @@ goes on asking, and neither installs a checkpoint nor serves on that evidence.
 
 **Cost** (argued). A group of four or five needs two answers instead of one. A wrong archive in a group of three halts at this check only once both others have answered.
 
-**What remains** (read, not run). A member with abandoned blocks still serves them to a replica that fetches blocks to execute.
+A state transfer has since needed [a stricter quorum](abandoned-backup-confirmed.md).

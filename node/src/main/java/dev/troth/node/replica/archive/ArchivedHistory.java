@@ -159,6 +159,11 @@ public final class ArchivedHistory implements BlockHistory {
         chainState = state;
     }
 
+    /** Returns whether a scrub has found that the hash chain does not lead from {@code height} to the last block. */
+    boolean precedesBrokenLink(long height) {
+        return height < archive.getUnlinkedHeight();
+    }
+
     boolean hasBlock(long height) {
         return height >= 1 && (unwrittenBlocks.containsKey(height) || height <= archive.getHeight());
     }

@@ -128,9 +128,11 @@ public final class BlockTransferServer {
         if (certificate != null) {
             return ArchivedBlock.newBuilder().setCertificate(certificate).build();
         }
-        // A block from a backup is verified completely only by its execution, which a repair does not repeat.
-        boolean isUnverified =
-                purpose == TransferPurpose.TRANSFER_PURPOSE_REPAIR && height > history.getCertifiedHeight();
+        // A block from a backup is verified completely only by its execution, which a repair does not repeat. Only a
+        // repair verifies the link to the next block, so no other requester would reject an abandoned one.
+        boolean isUnverified = purpose == TransferPurpose.TRANSFER_PURPOSE_REPAIR
+                ? height > history.getCertifiedHeight()
+                : history.precedesBrokenLink(height);
         if (history.hasBlock(height) && !isUnverified) {
             try {
                 return history.readBlock(height);

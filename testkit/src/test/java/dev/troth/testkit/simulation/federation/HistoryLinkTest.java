@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.node.group.GroupChannel;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -101,6 +102,29 @@ class HistoryLinkTest extends ArchiveDamageScenario {
                         .getCertificate()
                         .getHeader())
                 .isEqualTo(backup.getLast().getCertificate().getHeader());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aReplicaWithABrokenLinkSuppliesNoEarlierBlockForExecution(int foreignIndex) {
+        changeArchive(getReplica(foreignIndex), HistoryLinkTest::storeForeignBlock);
+        startScrub(getReplica(foreignIndex));
+        appendBlocks(2_500);
+        SimulatedMachine foreignMachine = getReplica(foreignIndex).getMachine();
+        simulation
+                .getNetwork()
+                .setFrameInterceptor(
+                        (sender, _, frame) -> sender.getOrganizationId().equals(foreignMachine.getOrganizationId())
+                                        && frame.byteAt(0) == GroupChannel.STATE_TRANSFER.getCode()
+                                ? List.of()
+                                : List.of(frame));
+
+        SimulatedReplica replica = getReplica(0);
+        Runnable restart = replica.beginOutage(SimulatedMachine::crash);
+        replica.getMachine().getStorage().erase();
+        restart.run();
+
+        simulation.runUntil("the replica is ready", () -> replica.getStatus().getReady(), ofSeconds(60));
     }
 
     private void startScrub(SimulatedReplica replica) {
