@@ -31,10 +31,10 @@ a learner responds. A leader that has left the key set now hands over first, and
 
 **Cost.** A change of the voters takes a few more round trips. Writes no longer pause during the catch-up.
 
-**What remains.** The addition itself needs the replacement's acknowledgement, about three round trips later. A crash in that interval still stops writes until
-`troth replica declare-disk-intact`, and loses nothing. With one change at a time, the only paths lead through {1, 2} or {1, 2, 3, 4}. On the second, each quorum needs
-replica 4, which cannot recover from two answers. So a fix needs another quorum rule, such as joint consensus, which MicroRaft and the released replicas lack, or a weaker handshake.
+**The last interval.** The addition itself needs the replacement's acknowledgement, about three round trips later. After a crash in that interval, the replacement could not recover from two answers of four, and needed
+`troth replica declare-disk-intact`. It now [recovers from the last leader's answer](restart-beside-a-dead-member.md#a-group-of-4) and one other. Writes still stop while it is down, since two of four voters are.
+Avoiding that needs joint consensus, which MicroRaft and the released replicas lack.
 
 **Tests.** `ReplacementTest.keepsCommittingIfTheReplacementOfADeadMemberRestartsDuringCatchUp` fails without the fix.
-`stopsCommittingIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion` is an expected failure.
+`resumesIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion` covers the last interval.
 `keepsCommittingIfTheLeaderDiesWhileItReplacesAnUnreachableMember` fails with the second attempt.

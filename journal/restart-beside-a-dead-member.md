@@ -1,6 +1,6 @@
 # A replica that restarts beside a dead member waits for an operator
 
-**Found by** a model that reviewed the manual's limits. It stays open.
+**Found by** a model that reviewed the manual's limits. It is fixed for a group of 4, and is a limit of a group of 3.
 
 **Symptom.** One member of 3 or 4 is dead and another restarts, or a whole group restarts with one dead. Nothing is served until the dead member returns
 or an operator runs `declare-disk-intact`.
@@ -39,12 +39,21 @@ that adds N. Then A and B are cut off. Compare two runs:
 In both, R, A and B know four voters, and A and B have recovered and answer R. If two answers ended the wait, the three would elect a leader, and run 2 would get a second
 block at a confirmed height, with one old disk of five. Asking N does not help, since it is silent in both.
 
-This shows that the wait is necessary while the latest key set differs from the voters. When they are equal, no such history is known: 3 of 4 log a key set before
-any change, so A or B would have it. The wait is then stricter than is shown to be necessary. It stays, because ending it would relax the handshake for availability
-alone, on an argument of the kind that [has lost a block](early-voter-commit-loses-a-block.md).
+This shows that the wait is necessary while the voters may be changing. Two recovered answers of four now end it in two cases, in each of which they prove that no unseen voters exist:
+
+| Case | Why no block is missed |
+| --- | --- |
+| Both report `voters_settled`: their voters and their latest key set are committed, and list the same replicas | A change follows a key set that 3 of the 4 have logged, so one of the two would know of it |
+| One has led its current term, and the replicas that are still in that term intersect every majority of its committed and its latest voters | No later leader has been elected, so its log has every committed entry |
+
+The first argument had a gap, which I found while writing it down. A leader could log a key set that reverts the previous one, and then still log the addition that the previous one had asked for.
+Two followers that stop between those entries look settled. A leader now changes no voters while a later key set is uncommitted. A leader of 0.4.0 lacks that guard, so revert no key set during an upgrade.
+
+The fields are new, so answers of 0.4.0 end no wait early. An [earlier rule of this kind](early-voter-commit-loses-a-block.md) lost a block, and changed what a commit needs. These change no quorum of Raft.
+With both, 1,365 further seeds of `RandomFaults` passed, half of them with four members, and three quarters with changes of the members.
 
 ## Test
 
 `RecoveryKnownIssueTest.waitsForAnOperatorAfterARestartBesideADeadMember` plays both runs, and both wait. A declaration then stands in for any rule
 that resumes: it is harmless in the first run, and commits a different block at one height in the second.
-`RecoveryTest.waitsForADeadMemberUntilTheDiskIsDeclaredIntact` has the group of 4, and `FourReplicaRecoveryTest` plays its two runs in the same way.
+`FourReplicaRecoveryTest` plays the two runs of the group of 4 in the same way, and its `resumesAfterARestartBesideADeadMember` shows the fix.

@@ -15,7 +15,7 @@ replacement then remove them. No rule, certificate or format changes, and an aud
 | --- | --- | --- |
 | Question | Each peer's leader reports the last certificate that it has accepted, after a linearizable read | Its inbox runs ahead of its log, and a leader without a majority may be stale |
 | Comparison | The header's `inputs_hash` against the block in the survivor's archive or Raft log | A block has a random salt and its term, so equal inputs imply an equal log. A peer can hold a certificate whose signatures never reached the survivor |
-| Silence | Refused, with no override | The silent peer may be the only one that saw a block |
+| Silence | Refused, unless the operator [retires that peer](declaration-beside-a-silent-peer.md) | The silent peer may be the only one that saw a block |
 | Liveness | Every peer must report the organization unreachable. During the survey no replica that hears the survivor says that it is current | The likeliest mistake is a cut link between two sites |
 | Whole group | The survivor's recovery answers carry the declaration, for the processes that had asked by then | As for a first start. A later process may have another disk |
 | Key backup | One file for each replica: AES-256-GCM and PBKDF2 (600,000 iterations) from the JDK | No host needs another's key. It cannot contain `membership/` |
@@ -59,7 +59,7 @@ addresses meanwhile, and the key rotation sends every peer such a message, so th
 | --- | --- | --- |
 | A feed cursor is a position. One from a lost block was refused only until the feed had grown that far, and then skipped new effects without an error. Only the manual told operators to drop the cursors | A cursor carries the number of recoveries, which is the leader's term divided by 2^20, and an older one is refused. No rule or stored format changes | Rewinding it to the last shared block would need that position stored, and would hide that the agent may hold a lost effect |
 | With two outdated key backups, `recover-site` exited with 0. The group committed a block that it could not certify, and reported only that it was catching up | Each recovery answer says whether the replica has its key, and the command needs a majority | |
-| `declare-disk-intact` for empty disks, as in the manual of 0.3.0, asked no peer | It asks them for up to 3 s, and is refused if one has a block above every member's log and archive | Requiring every answer would block it beside a peer of 0.3.0. An empty replica has no block to compare, so another block at the same height still passes |
+| `declare-disk-intact` for empty disks, as in the manual of 0.3.0, asked no peer | It asks them for up to 3 s, and is refused if one has a block above every member's log and archive | Requiring every answer would block it beside a peer of 0.3.0. An empty replica has no block to compare, so another block at the same height passed. Both are [now refused](declaration-beside-a-silent-peer.md) |
 
 A power loss of all three replicas, 0 to 1,000 ms after the declaration, needs at most a repeat of the command (8 simulated runs).
 

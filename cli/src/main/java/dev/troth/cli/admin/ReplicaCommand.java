@@ -36,6 +36,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -269,12 +270,16 @@ public final class ReplicaCommand {
                 description = "Also declare every other running replica that has kept its disk.")
         boolean coversWholeGroup;
 
+        @Mixin
+        LostPeerOption lostPeers = new LostPeerOption();
+
         @Override
         DeclareDiskIntactRequest.Builder createRequest() {
             return DeclareDiskIntactRequest.newBuilder()
                     .setReason(reason)
                     .setAcceptDataLoss(acceptsDataLoss)
-                    .setWholeGroup(coversWholeGroup);
+                    .setWholeGroup(coversWholeGroup)
+                    .addAllLostPeerIds(lostPeers.ids);
         }
     }
 
@@ -291,12 +296,16 @@ public final class ReplicaCommand {
                 description = "Required, and logged: the lost replicas may have certified blocks that nobody else saw.")
         boolean acceptsDataLoss;
 
+        @Mixin
+        LostPeerOption lostPeers = new LostPeerOption();
+
         @Override
         DeclareDiskIntactRequest.Builder createRequest() {
             return DeclareDiskIntactRequest.newBuilder()
                     .setReason(reason)
                     .setAcceptDataLoss(acceptsDataLoss)
-                    .setRecoverSite(true);
+                    .setRecoverSite(true)
+                    .addAllLostPeerIds(lostPeers.ids);
         }
     }
 
@@ -310,6 +319,14 @@ public final class ReplicaCommand {
                     .setReason("the organization has never run")
                     .setBootstrap(true);
         }
+    }
+
+    static final class LostPeerOption {
+        @Option(
+                names = "--retire-lost-peer",
+                paramLabel = "ORGANIZATION",
+                description = "Retire this peer permanently if its answer is needed and does not arrive. Repeatable.")
+        List<String> ids = new ArrayList<>();
     }
 
     /** A statement to one running replica, signed with its key. */

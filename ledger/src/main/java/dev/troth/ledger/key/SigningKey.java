@@ -106,10 +106,26 @@ public final class SigningKey {
                 .put((byte) (request.getAcceptDataLoss() ? 1 : 0))
                 .put((byte) ((request.getBootstrap() ? 1 : 0)
                         | (request.getWholeGroup() ? 2 : 0)
-                        | (request.getRecoverSite() ? 4 : 0)));
+                        | (request.getRecoverSite() ? 4 : 0)
+                        | (request.getLostPeerIdsCount() > 0 ? 8 : 0)));
         return Signatures.TIMED_DECLARATION_CONTEXT
                 .concat(ByteString.copyFrom(fields.flip()))
                 .concat(request.getStartId())
+                .concat(encodeLostPeerIds(request))
                 .concat(request.getReasonBytes());
+    }
+
+    private static ByteString encodeLostPeerIds(DeclareDiskIntactRequest request) {
+        ByteString encoded =
+                request.getLostPeerIdsCount() == 0 ? ByteString.EMPTY : encodeInt(request.getLostPeerIdsCount());
+        for (ByteString id : request.getLostPeerIdsList().asByteStringList()) {
+            encoded = encoded.concat(encodeInt(id.size())).concat(id);
+        }
+        return encoded;
+    }
+
+    private static ByteString encodeInt(int value) {
+        return ByteString.copyFrom(
+                ByteBuffer.allocate(Integer.BYTES).putInt(value).flip());
     }
 }

@@ -7,6 +7,7 @@ import dev.troth.proto.RaftReplicaState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses an operator's declaration that contradicts what the replica knows. */
@@ -36,14 +37,17 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
         return findArchiveRefusal(acceptsDataLoss);
     }
 
-    /** As {@link ReplicatedLog#getRemainingHeight}. */
-    long getRemainingHeight() {
-        return recovery.isRecovered() || recovery.hasKeptOwnDisk()
-                ? 0
-                : recovery.getStates().values().stream()
-                        .mapToLong(state -> Math.max(state.getLastLogHeight(), state.getCertifiedHeight()))
-                        .max()
-                        .orElseThrow();
+    /** Returns nothing unless this replica waits with a lost disk, in a group that has a history. */
+    Optional<RemainingHistory> findRemainingHistory() {
+        if (recovery.isRecovered() || recovery.hasKeptOwnDisk() || !recovery.isHistoryKnown()) {
+            return Optional.empty();
+        }
+        long lastHeight = recovery.getStates().values().stream()
+                .mapToLong(state -> Math.max(state.getLastLogHeight(), state.getCertifiedHeight()))
+                .max()
+                .orElseThrow();
+        return Optional.of(
+                new RemainingHistory(lastHeight, recovery.getCertifiedHeight(), recovery.mayLackCommittedEntries()));
     }
 
     /** Returns why the group cannot continue from this replica's history, whatever its peers have seen, or null if it can. */

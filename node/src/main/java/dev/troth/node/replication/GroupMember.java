@@ -337,7 +337,11 @@ final class GroupMember {
         local.store().flush();
         RaftReplicaState.Builder state = describeState()
                 .setRecovered(recovery.isRecovered())
+                .setVotersSettled(participant != null && participant.hasSettledVoters())
                 .setLacksSigningKey(!recovery.isRecovered() && lacksSigningKey());
+        if (participant != null && participant.hasLedCurrentTerm()) {
+            state.addAllLeaderCommittedVoterIds(participant.getCommittedVoterIds());
+        }
         if (authorizedIncarnations != null && !recovery.isRecovered()) {
             long authorized = authorizedIncarnations.computeIfAbsent(senderId, _ -> request.getNonce());
             state.setFirstStartAuthorized(authorized == request.getNonce());

@@ -89,7 +89,7 @@ final class Leadership {
     void reconcileVoters(KeySet keySet, CommittedBlocks blocks) {
         List<String> memberIds = GroupMesh.getMemberIds(keySet);
         boolean hasLiveLearner = replicateToLearner(memberIds);
-        if (!mayChangeVoters()) {
+        if (!mayChangeVoters(keySet)) {
             return;
         }
         if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
@@ -112,7 +112,7 @@ final class Leadership {
         String learnerId = learner.getReplicaId();
         if (!GroupMesh.getMemberIds(keySet).contains(learnerId)) {
             dropLearner();
-        } else if (mayChangeVoters() && learner.pollCompletion() && peers.isResponsive(learnerId)) {
+        } else if (mayChangeVoters(keySet) && learner.pollCompletion() && peers.isResponsive(learnerId)) {
             dropLearner();
             changeMembership(learnerId, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
         }
@@ -165,8 +165,10 @@ final class Leadership {
         node.toFollower(term);
     }
 
-    private boolean mayChangeVoters() {
+    /** No change toward {@code keySet} may follow a later key set in the log: {@link Recovery} relies on that. */
+    private boolean mayChangeVoters(KeySet keySet) {
         return resignation == null
+                && lastProposedEpoch <= keySet.getEpoch()
                 && state.committedGroupMembers().getLogIndex()
                         == state.effectiveGroupMembers().getLogIndex();
     }

@@ -45,6 +45,7 @@ final class RaftParticipant {
     private final Revoker revoker;
     private final CongestionDetector congestion;
     private @Nullable Leadership leadership;
+    private int lastLedTerm = -1;
 
     RaftParticipant(
             Environment environment,
@@ -142,6 +143,24 @@ final class RaftParticipant {
                 : description.setLeaderCommittedHeight(local.blocks().getHeight());
     }
 
+    /** Returns whether this process has committed an entry as the leader of the current term, even if it has stepped down since. */
+    boolean hasLedCurrentTerm() {
+        return lastLedTerm == getTerm();
+    }
+
+    /** Returns whether the voters and the latest known key set are committed, and list the same replicas. */
+    boolean hasSettledVoters() {
+        KeySet keySet = getLoggedKeySet();
+        return mesh.getKeySet().getEpoch() == keySet.getEpoch()
+                && node.state().committedGroupMembers().getLogIndex()
+                        == node.state().effectiveGroupMembers().getLogIndex()
+                && matchesVoters(keySet);
+    }
+
+    private boolean matchesVoters(KeySet keySet) {
+        return new TreeSet<>(GroupMesh.getMemberIds(keySet)).equals(new TreeSet<>(getVoterIds()));
+    }
+
     void receive(String senderId, RaftEnvelope envelope) {
         messenger.receive(senderId, envelope);
         electionTrigger.onMessage(senderId);
@@ -209,7 +228,7 @@ final class RaftParticipant {
         List<String> possibleVoterIds = new ArrayList<>(getVoterIds());
         possibleVoterIds.addAll(getCommittedVoterIds());
         revoker.revokeFormerMembers(keySet.getEpoch(), possibleVoterIds);
-        if (!new TreeSet<>(GroupMesh.getMemberIds(keySet)).equals(new TreeSet<>(getVoterIds()))) {
+        if (!matchesVoters(keySet)) {
             mesh.broadcast(
                     GroupChannel.READ_INDEX, StateProbe.getDefaultInstance().toByteString());
             leadership.reconcileVoters(keySet, local.blocks());
@@ -247,6 +266,7 @@ final class RaftParticipant {
                 && state.leaderState() != null
                 && state.commitIndex() == getLastPosition().index()) {
             leadership = new Leadership(environment, node, peers, local.blocks().getHeight());
+            lastLedTerm = state.term();
         }
     }
 

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -163,9 +164,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Long> getRemainingHeight() {
-        return CompletableFuture.supplyAsync(
-                () -> Objects.requireNonNull(member).getDeclarationRules().getRemainingHeight(), executor);
+    public CompletableFuture<Optional<RemainingHistory>> checkDiskDeclaration(boolean acceptsDataLoss) {
+        return applyDeclaration(started -> started.getDeclarationRules().findDiskRefusal(acceptsDataLoss), _ -> {})
+                .thenApplyAsync(
+                        _ -> Objects.requireNonNull(member)
+                                .getDeclarationRules()
+                                .findRemainingHistory(),
+                        executor);
     }
 
     @Override

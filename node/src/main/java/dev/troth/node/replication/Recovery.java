@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Decides what a starting replica may have forgotten. A replica cannot tell that its disk is old, so on every start it
  * asks the others for their terms and log positions, and takes part in Raft only once the answers bound its own past.
  * They do when they come from a majority of the voters that have themselves recovered, or from all the other voters.
+ * Two of 4 suffice if both report that the voters are settled, or one of them was the last leader.
  *
  * <p>The voters that it knows may have been replaced long ago. So the answers must suffice for the voters of the most
  * recent log and for those of the most recent {@link MembershipStore}. And except at a first start that an operator has authorized,
@@ -130,6 +131,13 @@ final class Recovery {
         return getSilentIds(List.copyOf(getVoterIds()));
     }
 
+    /** Returns whether a majority of the voters is silent or has lost its disk, so that every answer can lack a committed entry. */
+    boolean mayLackCommittedEntries() {
+        return Stream.of(logVoters.ids(), latestVoters.ids())
+                .anyMatch(voterIds -> new Majority(voterIds.size())
+                        .isReachedBy(getDisklessIds(voterIds).size()));
+    }
+
     @Nullable
     LogPosition getMinimumPosition() {
         return minimumPosition;
@@ -186,7 +194,7 @@ final class Recovery {
                     + String.join(", ", getDisklessIds(voterIds))
                     + " have lost their disks. Start every current member. If there is no other,"
                     + " `troth replica recover-site` for the survivor continues from its log, and may lose acknowledged data."
-                    + " Unlike `troth replica declare-disk-intact`, it needs every peer to confirm that it has seen no more";
+                    + " It needs every peer to confirm that it has seen no more";
         }
         String wait = minimumPosition == null
                 ? "waiting for replicas " + String.join(", ", silentIds) + " to report their logs"
@@ -257,15 +265,61 @@ final class Recovery {
     }
 
     private @Nullable LogPosition findBound(List<String> voterIds) {
-        return findLowest(findBoundFromMajority(voterIds), findBoundFromAll(voterIds));
+        return findLowest(
+                findLowest(findBoundFromMajority(voterIds), findBoundFromSettledHalf(voterIds)),
+                findLowest(findBoundFromLastLeader(voterIds), findBoundFromAll(voterIds)));
     }
 
     private @Nullable LogPosition findBoundFromMajority(List<String> voterIds) {
+        return findRecoveredBound(getAnswers(voterIds), new Majority(voterIds.size()).getSize());
+    }
+
+    /**
+     * Half of an even number of voters intersects each of their majorities, but not each majority of the next voters. Those follow a
+     * key set that a majority has logged first, so one answer would not be settled.
+     */
+    private @Nullable LogPosition findBoundFromSettledHalf(List<String> voterIds) {
+        Stream<RaftReplicaState> settledAnswers =
+                getAnswers(voterIds).filter(answer -> answer.getVotersSettled() && hasVoters(answer, voterIds));
+        return findRecoveredBound(settledAnswers, getIntersectingCount(voterIds));
+    }
+
+    /** The log of the last leader has every committed entry, and names the only voters that can have elected a later one. */
+    private @Nullable LogPosition findBoundFromLastLeader(List<String> voterIds) {
         return getAnswers(voterIds)
-                .filter(RaftReplicaState::getRecovered)
+                .filter(leader -> leader.getRecovered()
+                        && leader.getLeaderCommittedVoterIdsCount() > 0
+                        && hasVoters(leader, voterIds)
+                        && excludesLaterElection(voterIds, leader.getTerm())
+                        && excludesLaterElection(leader.getLeaderCommittedVoterIdsList(), leader.getTerm()))
+                .map(LogPosition::of)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether each majority of {@code voterIds} includes a recovered replica that has not left {@code term}. */
+    private boolean excludesLaterElection(List<String> voterIds, int term) {
+        return getAnswers(voterIds)
+                        .filter(answer -> answer.getRecovered() && answer.getTerm() == term)
+                        .count()
+                >= getIntersectingCount(voterIds);
+    }
+
+    /** Returns the size of the smallest set that intersects every majority of {@code voterIds}. */
+    private static int getIntersectingCount(List<String> voterIds) {
+        return Math.ceilDiv(voterIds.size(), 2);
+    }
+
+    private static boolean hasVoters(RaftReplicaState state, List<String> voterIds) {
+        return new TreeSet<>(state.getVoterIdsList()).equals(new TreeSet<>(voterIds));
+    }
+
+    /** Returns the lowest position that covers the logs of {@code requiredCount} recovered replicas. */
+    private static @Nullable LogPosition findRecoveredBound(Stream<RaftReplicaState> states, int requiredCount) {
+        return states.filter(RaftReplicaState::getRecovered)
                 .map(LogPosition::of)
                 .sorted()
-                .skip(new Majority(voterIds.size()).getSize() - 1)
+                .skip(requiredCount - 1)
                 .findFirst()
                 .orElse(null);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.KeySet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +75,8 @@ public interface ReplicatedLog {
     /** Fails as {@link #recoverSite} would for any peers, and changes nothing. */
     CompletableFuture<Void> checkSiteRecovery();
 
-    /** Returns the last height in any member's log or archive while this replica waits with a lost disk, and otherwise 0. */
-    CompletableFuture<Long> getRemainingHeight();
+    /** Fails as {@link #declareDiskIntact} would, and changes nothing. The result is empty unless this replica has lost its disk. */
+    CompletableFuture<Optional<RemainingHistory>> checkDiskDeclaration(boolean acceptsDataLoss);
 
     /**
      * Makes all members continue from this replica's history, unless its log lacks a block of {@code unarchivedHeaders}: each peer's

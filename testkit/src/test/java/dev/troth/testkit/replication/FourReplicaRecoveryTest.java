@@ -4,26 +4,25 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shows why two answers do not end a recovery in a group of 4. */
+/** Two answers end a recovery in a group of 4, unless a change of the voters may have begun. */
 class FourReplicaRecoveryTest {
-    /** Passes while a restarted replica needs three answers, even if no change of the voters has begun. */
-    @Test
-    @Tag("known-issue")
-    void waitsForAnOperatorAfterARestartBesideADeadMember() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAfterARestartBesideADeadMember(boolean isDiskErased) {
         var group = SimulatedGroup.start(1, 4);
         TestReplica dead = group.getFollowers().getFirst();
         TestReplica restarted = group.getFollowers().getLast();
         dead.getMachine().losePower();
         restarted.getMachine().losePower();
+        if (isDiskErased) {
+            restarted.eraseDisk();
+        }
         restarted.start();
 
-        group.assertNotCommitting();
-        assertThat(restarted.getStatus().waitReason()).contains("waiting for replicas " + dead.getId() + " to");
+        group.waitUntilCommitting(group.getMembersExcept(dead));
     }
 
     /** Both runs leave the three live replicas in the same state. The declaration stands in for any rule that ends the wait. */

@@ -32,10 +32,9 @@ class RecoveryTest {
         group.waitUntilCommitting(group.getMembersExcept(dead, secondDead));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void waitsForADeadMemberUntilTheDiskIsDeclaredIntact(int size) {
-        var group = SimulatedGroup.start(2, size);
+    @Test
+    void waitsForADeadMemberUntilTheDiskIsDeclaredIntact() {
+        var group = SimulatedGroup.start(2, 3);
         TestReplica dead = group.getFollowers().getFirst();
         TestReplica restarted = group.getFollowers().getLast();
         dead.getMachine().losePower();

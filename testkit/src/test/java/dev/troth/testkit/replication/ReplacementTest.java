@@ -10,8 +10,6 @@ import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftEnvelope;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,10 +35,10 @@ class ReplacementTest {
                         group.getMembers().stream().map(TestReplica::getId).toList());
     }
 
-    /** Passes while the entry that adds a fourth voter needs that voter's acknowledgement. */
-    @Tag("known-issue")
-    @Test
-    void stopsCommittingIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion() {
+    /** The entry that adds a fourth voter needs that voter's acknowledgement. During the longer outage the leader steps down. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void resumesIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion(int outageSeconds) {
         var group = SimulatedGroup.start(1, 3);
         TestReplica added = replaceDeadMember(group);
         var promotionLogged = new AtomicBoolean();
@@ -50,13 +48,9 @@ class ReplacementTest {
         });
         group.waitUntil("the leader logs the promotion", promotionLogged::get);
         added.getMachine().crash();
+        group.getSimulation().runFor(ofSeconds(outageSeconds));
         added.start();
-        group.runFor(ofSeconds(20));
 
-        // Expected failure: the two healthy members are a majority of both key sets, and should keep committing.
-        group.assertNotCommitting();
-        assertThat(added.getStatus().waitReason()).contains("to report their logs");
-        added.declareDiskIntact();
         group.waitUntilCommitting(group.getMembers());
     }
 

@@ -6,6 +6,7 @@ import dev.troth.ledger.disk.Disk;
 import dev.troth.node.replica.request.CommandRouter;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.store.RecordFile;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
@@ -19,10 +20,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,19 +90,34 @@ public final class DiskDeclarations {
                     "recover_site requires accept_data_loss (--accept-data-loss): the lost replicas may have"
                             + " certified blocks that no other replica or peer has, and what those acknowledged to clients is lost");
         }
-        if (request.getBootstrap() && (request.getRecoverSite() || request.getWholeGroup())) {
-            throw InputErrors.create("bootstrap excludes recover_site and whole_group");
+        if (request.getBootstrap()
+                && (request.getRecoverSite() || request.getWholeGroup() || request.getLostPeerIdsCount() > 0)) {
+            throw InputErrors.create("bootstrap excludes recover_site, whole_group and lost_peer_ids");
         }
+        var batch = new AtomicReference<CommandBatch>();
+        return applyToLog(request, retiredIds -> {
+                    batch.set(createBatch(caller, request, retiredIds));
+                    addBatch(Objects.requireNonNull(batch.get()));
+                })
+                .thenComposeAsync(_ -> submitBatch(Objects.requireNonNull(batch.get())), executor);
+    }
+
+    private CommandBatch createBatch(Caller caller, DeclareDiskIntactRequest request, List<String> retiredIds) {
         OperatorAction action = OperatorAction.newBuilder()
                 .setReplicaId(replicaId)
                 .setAction(describeAction(request))
                 .setReason(request.getReason())
                 .build();
-        CommandBatch batch = CommandBatch.newBuilder()
+        CommandBatch.Builder batch = CommandBatch.newBuilder()
                 .setCaller(caller)
-                .addCommands(Command.newBuilder().setRecordOperatorAction(action))
-                .build();
-        return applyToLog(request, () -> addBatch(batch)).thenComposeAsync(_ -> submitBatch(batch), executor);
+                .addCommands(Command.newBuilder().setRecordOperatorAction(action));
+        for (String peerId : retiredIds) {
+            batch.addCommandsBuilder()
+                    .getRetireOrganizationBuilder()
+                    .setId(peerId)
+                    .setReason(request.getReason());
+        }
+        return batch.build();
     }
 
     private static String describeAction(DeclareDiskIntactRequest request) {
@@ -109,18 +129,20 @@ public final class DiskDeclarations {
                 + (request.getAcceptDataLoss() ? " --accept-data-loss" : "");
     }
 
-    private CompletableFuture<Void> applyToLog(DeclareDiskIntactRequest request, Runnable beforeEffect) {
+    /** {@code beforeEffect} gets the peers that the declaration retires. */
+    private CompletableFuture<Void> applyToLog(DeclareDiskIntactRequest request, Consumer<List<String>> beforeEffect) {
         if (request.getBootstrap()) {
-            return log.authorizeFirstStart(beforeEffect);
+            return log.authorizeFirstStart(() -> beforeEffect.accept(List.of()));
         }
         if (request.getRecoverSite()) {
-            return siteRecovery.recoverSite(beforeEffect);
+            return siteRecovery.recoverSite(request.getLostPeerIdsList(), beforeEffect);
         }
+        boolean acceptsDataLoss = request.getAcceptDataLoss();
         return siteRecovery
-                .checkDiskDeclaration()
-                .thenCompose(_ -> request.getWholeGroup()
-                        ? log.declareGroupIntact(request.getAcceptDataLoss(), beforeEffect)
-                        : log.declareDiskIntact(request.getAcceptDataLoss(), beforeEffect));
+                .checkDiskDeclaration(acceptsDataLoss, request.getLostPeerIdsList())
+                .thenCompose(retiredIds -> request.getWholeGroup()
+                        ? log.declareGroupIntact(acceptsDataLoss, () -> beforeEffect.accept(retiredIds))
+                        : log.declareDiskIntact(acceptsDataLoss, () -> beforeEffect.accept(retiredIds)));
     }
 
     /** Call it periodically on the executor, while the replica is caught up. */
@@ -137,16 +159,25 @@ public final class DiskDeclarations {
             CompletableFuture<Void> submission = new CompletableFuture<>();
             // A plain task halts the replica on a disk error, which a future's stage would capture.
             var _ = result.whenComplete(
-                    (_, failure) -> executor.execute(() -> completeSubmission(batch, submission, failure == null)));
+                    (results, _) -> executor.execute(() -> completeSubmission(batch, submission, results)));
             return submission;
         });
     }
 
-    private void completeSubmission(CommandBatch batch, CompletableFuture<Void> submission, boolean certified) {
+    private void completeSubmission(
+            CommandBatch batch, CompletableFuture<Void> submission, @Nullable List<CommandResult> results) {
         submissions.remove(batch);
-        if (certified) {
+        if (results != null) {
             removeBatch(batch);
-            submission.complete(null);
+            if (batch.getCommandsCount() > 1 && results.getLast() instanceof CommandResult.Refused(ApiError error)) {
+                String message = "the declaration has taken effect, but the retirement of its lost peers was refused ("
+                        + error.getMessage() + "); run `troth organization retire` for each";
+                LOGGER.error(message);
+                submission.completeExceptionally(
+                        ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, message));
+            } else {
+                submission.complete(null);
+            }
         } else {
             submission.completeExceptionally(ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,

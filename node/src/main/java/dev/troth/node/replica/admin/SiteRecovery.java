@@ -1,17 +1,21 @@
 package dev.troth.node.replica.admin;
 
 import dev.troth.core.block.ChainState;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replication.RemainingHistory;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.ReceptionReport;
 import dev.troth.protocol.ApiErrors;
@@ -21,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 
 /**
  * Continues an organization that has lost a majority of its disks from this replica, if every peer confirms that it has seen no other
@@ -30,39 +35,78 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public record SiteRecovery(
         Federation federationFile, BlockHistory history, long initialHeight, PeerStreams peers, ReplicatedLog log) {
-    /** Fails with an {@code ApiException} and changes nothing, or else runs {@code beforeEffect} first. */
-    CompletableFuture<Void> recoverSite(Runnable beforeEffect) {
+    /**
+     * Fails with an {@code ApiException} and changes nothing, or else calls {@code beforeEffect} first, with those of
+     * {@code lostPeerIds} that have not answered. The caller must retire them.
+     */
+    CompletableFuture<Void> recoverSite(List<String> lostPeerIds, Consumer<List<String>> beforeEffect) {
         return log.checkSiteRecovery().thenCompose(_ -> {
             List<String> peerIds = listPeerIds();
-            return peers.surveyPeers(peerIds)
-                    .thenCompose(reports -> removeArchivedHeaders(extractHeaders(peerIds, reports)))
-                    .thenCompose(headers -> log.recoverSite(headers, beforeEffect));
+            return peers.surveyPeers(peerIds).thenCompose(reports -> {
+                requireNoConnectedPeer(reports);
+                requireAnswers(
+                        peerIds.stream()
+                                .filter(id -> reports.containsKey(id)
+                                        && reports.get(id).getReachability() != Reachability.REACHABILITY_UNREACHABLE)
+                                .toList(),
+                        /* lostPeerIds= */ List.of());
+                List<String> silentIds = listSilentIds(peerIds, reports);
+                requireAnswers(silentIds, lostPeerIds);
+                return removeArchivedHeaders(parseHeaders(reports))
+                        .thenCompose(headers -> log.recoverSite(headers, () -> beforeEffect.accept(silentIds)));
+            });
         });
     }
 
     /**
-     * Fails if this replica has lost its disk, and a peer has a block beyond every member that has answered. A silent peer
-     * prevents nothing, because one of release 0.3.0 never answers.
+     * Fails if this replica has lost its disk, and a peer may hold a block that the members lack. Otherwise returns those of
+     * {@code lostPeerIds} that the caller must retire.
      */
-    CompletableFuture<Void> checkDiskDeclaration() {
-        return log.getRemainingHeight()
-                .thenCompose(heightBeforeSurvey -> heightBeforeSurvey == 0
-                        ? CompletableFuture.allOf()
-                        : peers.collectReceptionReports()
-                                .thenCompose(reports -> log.getRemainingHeight()
-                                        .thenAccept(height -> requireNoLaterBlock(parseHeaders(reports), height))));
+    CompletableFuture<List<String>> checkDiskDeclaration(boolean acceptsDataLoss, List<String> lostPeerIds) {
+        return log.checkDiskDeclaration(acceptsDataLoss).thenCompose(beforeSurvey -> {
+            if (beforeSurvey.isEmpty()) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            return peers.collectReceptionReports()
+                    .thenCompose(reports -> log.checkDiskDeclaration(acceptsDataLoss)
+                            .thenApply(remaining -> remaining.isEmpty()
+                                    ? List.<String>of()
+                                    : checkReports(reports, remaining.get(), lostPeerIds)));
+        });
     }
 
-    private static void requireNoLaterBlock(Map<String, BlockHeader> headers, long remainingHeight) {
+    private List<String> checkReports(
+            Map<String, ReceptionReport> reports, RemainingHistory remaining, List<String> lostPeerIds) {
+        Map<String, BlockHeader> headers = parseHeaders(reports);
         headers.forEach((peerId, header) -> {
-            if (remainingHeight > 0 && header.getHeight() > remainingHeight) {
+            if (header.getHeight() > remaining.lastHeight()) {
                 throw createRefusal(
                         peerId + " has received a block at height=" + header.getHeight()
-                                + ", and the replicas that have answered end at height=" + remainingHeight
+                                + ", and the replicas that have answered end at height=" + remaining.lastHeight()
                                 + ", so this declaration would begin a second history. Start the other members, or restore a backup"
                                 + " that has this block. If none exists, the other organizations must run `troth organization retire`");
             }
         });
+        if (!remaining.mayLackBlocks()) {
+            return List.of();
+        }
+        // The end of a log can be uncommitted, and a replica without that log cannot compare it.
+        long certifiedHeight = Math.max(remaining.certifiedHeight(), peers.getMaxReportedHeight());
+        headers.forEach((peerId, header) -> {
+            if (header.getHeight() > certifiedHeight) {
+                throw createRefusal(peerId + " has received a block at height=" + header.getHeight()
+                        + ", and the replicas that have answered end at certified_height=" + certifiedHeight
+                        + ", so their logs may have another block there. `troth replica recover-site` for the"
+                        + " replica with the most recent log compares the two");
+            }
+        });
+        List<String> silentIds = listSilentIds(
+                peers.getPeerStatuses().stream()
+                        .map(PeerStatus::getOrganizationId)
+                        .toList(),
+                reports);
+        requireAnswers(silentIds, lostPeerIds);
+        return silentIds;
     }
 
     /** A block that cannot be read fails with {@code UNAVAILABLE}, because it is no sign of another history. */
@@ -106,7 +150,7 @@ public record SiteRecovery(
                 .toList();
     }
 
-    private static Map<String, BlockHeader> extractHeaders(List<String> peerIds, Map<String, ReceptionReport> reports) {
+    private static void requireNoConnectedPeer(Map<String, ReceptionReport> reports) {
         List<String> connectedIds = reports.entrySet().stream()
                 .filter(entry -> entry.getValue().getReachability() == Reachability.REACHABILITY_REACHABLE)
                 .map(Map.Entry::getKey)
@@ -116,19 +160,31 @@ public record SiteRecovery(
                     String.join(", ", connectedIds) + " can still reach a running majority of this organization,"
                             + " so the other replicas are cut off and not lost. Repair the link, or turn them off");
         }
-        List<String> silentIds = peerIds.stream()
-                .filter(id -> reports.getOrDefault(id, ReceptionReport.getDefaultInstance())
-                                .getReachability()
-                        != Reachability.REACHABILITY_UNREACHABLE)
-                .toList();
-        if (!silentIds.isEmpty()) {
+    }
+
+    private static List<String> listSilentIds(List<String> peerIds, Map<String, ReceptionReport> reports) {
+        return peerIds.stream().filter(id -> !reports.containsKey(id)).toList();
+    }
+
+    /** Fails unless each of {@code silentIds} is in {@code lostPeerIds}, and can be retired. */
+    private void requireAnswers(List<String> silentIds, List<String> lostPeerIds) {
+        List<String> requiredIds =
+                silentIds.stream().filter(id -> !lostPeerIds.contains(id)).toList();
+        if (!requiredIds.isEmpty()) {
             throw createRefusal(
-                    String.join(", ", silentIds) + " did not confirm what it has received, and may hold a block that"
+                    String.join(", ", requiredIds) + " did not confirm what it has received, and may hold a block that"
                             + " this replica lacks. A peer answers if it has a majority, runs release 0.4.0 or later, has not retired this"
-                            + " organization, and its leader is directly reachable. If it never will, the other organizations must run"
-                            + " `troth organization retire`");
+                            + " organization, and its leader is directly reachable. Repeat the command then. If it never will,"
+                            + " --retire-lost-peer continues without it, and retires it permanently as `troth organization retire` does");
         }
-        return parseHeaders(reports);
+        ChainState state = history.getChainState();
+        Rules rules = state == null ? Rules.decode(federationFile.getRulesVersion()) : state.getRules();
+        if (!silentIds.isEmpty() && !rules.has(Feature.RETIREMENT)) {
+            throw createRefusal("lost_peer_ids requires rules version 4, and this replica knows of version "
+                    + rules.encode()
+                    + ". If the organization has activated it, run `troth replica recover-site` for the"
+                    + " survivor. Otherwise " + String.join(", ", silentIds) + " must answer");
+        }
     }
 
     private static Map<String, BlockHeader> parseHeaders(Map<String, ReceptionReport> reports) {

@@ -29,6 +29,7 @@ import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.Retirement;
 import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -124,30 +125,51 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         losePair();
         restorePair();
 
-        for (SimulatedReplica replica : restored) {
-            assertThatThrownBy(() -> await(declare(replica, createRequest())))
-                    .hasMessageContaining("org-1 has received a block at height=" + getReceivedHeight());
-        }
-        simulation.runFor(ofSeconds(10));
-        assertThat(restored)
-                .allSatisfy(replica ->
-                        assertThat(replica.getStatus().getCommittedHeight()).isZero());
+        assertDiskRefusal("org-1 has received a block at height=" + getReceivedHeight());
+    }
+
+    @Test
+    void refusesToDeclareAnEmptyDiskIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight() {
+        appendUncommittedBlocksAtSurvivor();
+        call(pair.getFirst(), submit("other-branch"));
+        losePair();
+        restorePair();
+
+        assertDiskRefusal("may have another block there");
+    }
+
+    @Test
+    void declaresOneReinstalledMachineOfThreeWhileThePeerIsSilent() {
+        network.isolate(home.getMachines());
+        List<Runnable> restarts = participant.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList();
+        survivor.getMachine().getStorage().erase();
+        survivor.getMachine().getStorage().eraseHostDirectory();
+        restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(5));
+
+        var _ = declare(survivor, createRequest().addLostPeerIds(home.getId()));
+
+        waitUntilReady(participant);
+        simulation.runFor(ofSeconds(5));
+        assertThat(survivor.getStatus().getRetirementsList()).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void declaresEmptyDisksIfNoPeerReportsALaterBlock(boolean isPeerSilent) {
+    void declaresEmptyDisksOnceEveryPeerReportsNoLaterBlock(boolean isPeerSilent) {
         losePair();
         restorePair();
         if (isPeerSilent) {
             network.isolate(home.getMachines());
+            assertDiskRefusal("org-1 did not confirm what it has received");
+            network.heal();
         }
 
         restored.forEach(replica -> {
             var _ = declare(replica, createRequest());
         });
-        waitUntilRecovered();
-        network.heal();
 
         assertThatPledgesClear();
     }
@@ -220,33 +242,55 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                 .containsExactlyInAnyOrder(survivor.getId(), holder.getId(), successor.getId());
     }
 
-    /** Passes while a recovery needs the answer of every peer, and the organization cannot retire one without a majority. */
-    @Test
-    @Tag("known-issue")
-    void refusesBesideAPeerThatIsLostToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversBesideAPeerThatIsLostTooByRetiringIt(boolean recoversSite) {
         losePair();
         home.getReplicas().forEach(SimulatedReplica::decommission);
         restorePair();
+        assertRefusal(survivor, "org-1 did not confirm what it has received", "--retire-lost-peer");
 
-        assertRefusal(survivor, "org-1 did not confirm what it has received");
+        for (SimulatedReplica replica : recoversSite ? List.of(survivor) : restored) {
+            var _ = declare(
+                    replica,
+                    createRequest()
+                            .setRecoverSite(recoversSite)
+                            .setAcceptDataLoss(true)
+                            .addLostPeerIds(home.getId()));
+        }
+
+        waitUntilRecovered();
+        simulation.runFor(ofSeconds(2));
+        assertThat(survivor.getStatus().getRetirementsList())
+                .extracting(Retirement::getId)
+                .containsExactly(home.getId());
+        issueLocalEffect(survivor, "new");
+        assertThat(call(survivor, listEffects("")).getEffectsList()).hasSize(1);
     }
 
-    /** Passes while a declaration takes a peer's silence for its consent. */
     @Test
-    @Tag("known-issue")
-    void forksIfEmptyDisksAreDeclaredWhileThePeerWithALaterBlockIsSilent() {
+    void comparesTheAnswerOfAPeerThatWasDeclaredLost() {
+        sendPledgeWithoutSurvivor();
+        losePair();
+        restorePair();
+
+        assertThatThrownBy(() -> await(declare(
+                        survivor,
+                        createRequest()
+                                .setRecoverSite(true)
+                                .setAcceptDataLoss(true)
+                                .addLostPeerIds(home.getId()))))
+                .hasMessageContaining("org-1 has received a block at height=");
+    }
+
+    @Test
+    void refusesToDeclareAnEmptyDiskWhileThePeerWithALaterBlockIsSilent() {
         sendPledgeWithoutSurvivor();
         losePair();
         restorePair();
         network.isolate(home.getMachines());
 
-        assertThatThrownBy(() -> {
-                    restored.forEach(replica -> {
-                        var _ = declare(replica, createRequest());
-                    });
-                    simulation.runFor(ofSeconds(60));
-                })
-                .hasStackTraceContaining("was certified with two different headers");
+        assertDiskRefusal("org-1 did not confirm what it has received");
     }
 
     /** Passes while a backup holds no state. */
@@ -344,7 +388,9 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         DeclareDiskIntactRequest signed =
                 survivor.signDeclaration(createRequest().setAcceptDataLoss(true));
         for (var altered : List.of(
-                signed.toBuilder().setRecoverSite(true), signed.toBuilder().setWholeGroup(true))) {
+                signed.toBuilder().setRecoverSite(true),
+                signed.toBuilder().setWholeGroup(true),
+                signed.toBuilder().addLostPeerIds(home.getId()))) {
             assertRefused(
                     survivor,
                     service -> service.declareDiskIntact(ADMIN, altered.build()),
@@ -451,27 +497,18 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                 .hasStackTraceContaining("A backup from before a site recovery");
     }
 
-    /** Passes while the fault exists: two archives with the same abandoned block are a majority of three. */
+    /** Two archives with the same abandoned block are a majority of three. */
     @Test
-    @Tag("known-issue")
-    void servesAnAbandonedBackupThatOneOtherReplicaConfirms() {
+    void haltsWithAnAbandonedBackupThatOneOtherReplicaConfirms() {
         AbandonedBackup backup = abandonBlocks(/* laterBlockCount= */ 600);
         network.setFrameInterceptor((sender, _, frame) ->
                 List.of(sender.equals(restored.getLast().getMachine()) ? replaceCertificate(frame, backup) : frame));
 
-        SimulatedReplica replica = restored.getFirst();
-        restoreBackup(replica, backup.snapshot());
-
-        assertThat(replica.getService().isServing()).isTrue();
-        assertThat(replica.getHistory()
-                        .readBlock(backup.height())
-                        .getCertificate()
-                        .getHeader())
-                .isEqualTo(backup.certificate().getHeader())
-                .isNotEqualTo(survivor.getHistory()
-                        .readBlock(backup.height())
-                        .getCertificate()
-                        .getHeader());
+        assertThatThrownBy(() -> {
+                    restoreBackup(restored.getFirst(), backup.snapshot());
+                    simulation.runFor(ofSeconds(30));
+                })
+                .hasStackTraceContaining("diverged at height=" + (backup.height() + 1));
     }
 
     private record AbandonedBackup(SimulatedStorage.Snapshot snapshot, long height, Certificate certificate) {}
@@ -792,6 +829,16 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                         .map(peer -> peer.getConflictsCount())
                         .toList())
                 .containsOnly(0);
+    }
+
+    private void assertDiskRefusal(String expectedText) {
+        for (SimulatedReplica replica : restored) {
+            assertThatThrownBy(() -> await(declare(replica, createRequest()))).hasMessageContaining(expectedText);
+        }
+        simulation.runFor(ofSeconds(10));
+        assertThat(restored)
+                .allSatisfy(replica ->
+                        assertThat(replica.getStatus().getCommittedHeight()).isZero());
     }
 
     /** Also checks that the refusal has changed nothing. */
