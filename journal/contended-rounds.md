@@ -97,3 +97,17 @@ On six replica processes that shared 4 cores, without added delay, one run of `t
 
 Nothing predicts a chain of capped rounds, or one whose neighbors have different homes. I expected the latter to finalize every second round too. With deadlines 1 ms apart it finalizes
 17 of 40 under both versions, and none parks. I did not trace why; a round that has both grants can decide before a recall arrives. Every round that aborts has a finalized neighbor.
+
+## Wrong predictions, in rules version 5
+
+A model that reviewed this journal listed the inverted priority as a wrong outcome: cancel the third round of a chain just after the first is decided, and the fifth gets what the fourth should have.
+
+No prediction can be certain. A report is capped at the claim's total, so the home does not know what is left after its own rounds commit, and another home's round can release capacity.
+Holding the winner back until the yielding round has aborted needs that owner's report, which is the round trip that yielding saves.
+
+Without any yield, a chain takes about 1.5 round trips a round, and with a `decide_by` of 1 s most of 40 rounds would expire, with no fault at all. That is worse than an inversion, in which as many rounds finalize.
+So with `YIELDS_ONLY_NEAR_LIMIT` rounds yield only if some round of the prediction has less than 1 s left for each link before it. A round whose window ends an hour later yields only 3,600 links down a chain.
+
+**Tests.** `GrantPriorityTest.finalizesTheEarlierRoundOfAChainAfterACancellation`, and `ContendedChainTest.decidesAChainAtOnceIfWaitingWouldReachDecideBy`. The remaining inversion has an expected-failure test in `GrantPriorityTest`.
+
+**Cost.** Without a near limit, `ContendedChainTest`'s 40 rounds take seconds again, as in version 3, in place of 400 ms.

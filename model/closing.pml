@@ -90,7 +90,7 @@ end:
 proctype Resource(byte organization) {
 end:
     do
-    :: d_step { HAS(dueOrganizations, organization) -> runLockPass(organization); runGrantPass(organization) }
+    :: d_step { HAS(dueOrganizations, organization) -> runLockPass(organization); runGrantPass(organization); repeatPassIfDemandsChanged(organization) }
     od
 }
 

@@ -2,6 +2,9 @@
 
 hidden byte candidate, selected, limitClaim, isFitting, possible, reachable, intent, isReady, isContended;
 
+/* Rules version 4 had intents. They remain for two planted bugs. */
+#define USES_INTENTS (BUG == INTENT_EXCLUDES_RIVAL || BUG == REQUEST_RESETS_EXPECTED)
+
 /* Sets `selected` to a maximal witness within limitKw, an expression of limitClaim, or to 0. A superset has a larger mask. */
 inline selectPledges(round, limitKw, carrying) {
     selected = 0;
@@ -60,7 +63,7 @@ inline continueAttempt(round) {
     isReady = selected != 0;
     isContended = false;
     FOR_CLAIMS(homeClaim, round) {
-        isReady = isReady && (IS_COMPLETE(homeClaim, SHARED_KW(homeClaim, possible)) ||
+        isReady = isReady && (CURRENT.grantedKw >= MIN((USES_INTENTS -> CURRENT.expectedKw : CURRENT.attainableKw), SHARED_KW(homeClaim, possible)) ||
             (phase[round] == GRACE_ELAPSED && BUG != WAITS_AFTER_GRACE));
         isContended = isContended || (CURRENT.isWaiting && CURRENT.unansweredCount == 0) || CURRENT.intendedKw > 0;
         intent = (CURRENT.keepKw < CURRENT.grantedKw -> 0 : intent)
@@ -68,8 +71,8 @@ inline continueAttempt(round) {
     reachable = (BUG == UNANSWERED_IS_FRESH -> ALL_PLEDGES & ~overdue : fresh);
     selectPledges(round, claims[limitClaim].grantedKw, reachable);
     if
-    :: isReady && selected != 0 -> checkSelection(round, selected); decideRound(round, selected)
-    :: else -> intent = (isContended -> intent : 0); requestGrants(round, possible, intent); probeStaleOwners(round)
+    :: isReady && selected != 0 -> checkSelection(round, selected); checkExclusions(round, possible); decideRound(round, selected)
+    :: else -> intent = (isContended && USES_INTENTS -> intent : 0); requestGrants(round, possible, intent); probeStaleOwners(round)
     fi
 }
 

@@ -26,8 +26,7 @@ mtype = { BESIDE_NOTHING, BESIDE_INTENTS, BESIDE_EARLIER_SHARES, BESIDE_GRANTS }
 inline computeOtherKw(level) {
     if
     :: level == BESIDE_NOTHING ->
-        otherKw = (BUG == GRANT_LOWERS_ATTAINABLE -> GRANTED_KW(otherClaim) :
-            (BUG == INTENT_LOWERS_ATTAINABLE -> grants[otherClaim].intendedKw : 0))
+        otherKw = (BUG == GRANT_LOWERS_ATTAINABLE -> GRANTED_KW(otherClaim) : 0)
     :: level == BESIDE_INTENTS ->
         otherKw = grants[otherClaim].intendedKw
     :: level == BESIDE_EARLIER_SHARES ->
@@ -47,7 +46,7 @@ inline computeFreeKw(level) {
         if
         :: level != BESIDE_NOTHING && level != BESIDE_INTENTS ->
             slotFreeKw = slotFreeKw - (BUG == LOCKS_IGNORED -> 0 : LOCKED_KW(OWNER_OF(passClaim))) -
-                (level == BESIDE_GRANTS || BUG == LOCK_REQUESTS_IGNORED -> 0 : QUEUED_KW(OWNER_OF(passClaim)))
+                (level == BESIDE_GRANTS || isLockRoundLast || BUG == LOCK_REQUESTS_IGNORED -> 0 : QUEUED_KW(OWNER_OF(passClaim)))
         :: else
         fi;
         for (otherRound : 0 .. ROUND_COUNT - 1) {

@@ -3,7 +3,7 @@
 mtype = {
     ALL_PROPERTIES, NO_DOUBLE_COUNT, COVERED_GRANT, CONSUMED_DECLINE, SOUND_DECISION, FRESH_DECISION, JUSTIFIED_ABORT,
     PROMPT_DECISION, SOUND_EFFECT, FRESH_EFFECT, COMPLETE_EFFECTS, NO_DEADLOCK, NO_LIVELOCK, NO_MUTUAL_ABORT,
-    FINAL_ABANDONMENT
+    FINAL_ABANDONMENT, JUSTIFIED_EXCLUSION
 };
 
 /* The search for a planted bug checks only the property that must catch it. */
@@ -47,6 +47,14 @@ inline checkSelection(round, members) {
     CHECK(SOUND_DECISION, solved[members] == members &&
         IS_SUBSET(solved[members | (roundPledges[round] & homeActive & ~sharedPledges)], members));
     CHECK(FRESH_DECISION, sumKw[solved[members & fresh]] >= targetKw[round])
+}
+
+inline checkExclusions(round, needed) {
+    FOR_CLAIMS(checkedClaim, round) {
+        CHECK(JUSTIFIED_EXCLUSION, phase[round] == GRACE_ELAPSED ||
+            SHARED_KW(checkedClaim, needed) <= claims[checkedClaim].grantedKw || minFreeKw[checkedClaim] <= claims[checkedClaim].grantedKw)
+    }
+    skip
 }
 
 /* The home is about to send a message that issues the effects of `pledges`. */

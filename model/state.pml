@@ -10,7 +10,7 @@
 hidden byte capacityKw[ORGANIZATION_COUNT], targetKw[ROUND_COUNT], window[ROUND_COUNT];
 hidden byte kw[PLEDGE_COUNT], required[PLEDGE_COUNT], claimPledges[CLAIM_COUNT], roundPledges[ROUND_COUNT];
 hidden byte sharedPledges, declinable, withdrawable, cancellableRounds, earlyRounds, yieldingRounds, minFinalizedCount;
-hidden byte lockedOrganizations, maxTimeoutCount, maxStaleCount, retirableClaims;
+hidden byte lockedOrganizations, maxTimeoutCount, maxStaleCount, retirableClaims, isLockRoundLast;
 
 /* By set of pledges: its kW, and its largest subset whose conditions hold. */
 hidden byte sumKw[SET_COUNT], solved[SET_COUNT];

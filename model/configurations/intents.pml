@@ -1,4 +1,4 @@
-/* A round that needs either resource states an intent, and can then be cancelled. */
+/* A round that needs either resource can be cancelled. In rules version 4 it states an intent, for which its rival parks. */
 #define ROUND_COUNT 2
 #define ORGANIZATION_COUNT 2
 #define PLEDGE_COUNT 4

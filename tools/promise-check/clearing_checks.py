@@ -10,6 +10,7 @@ from views import (
     get_grace_seconds,
     get_limit_kw,
     get_waited_seconds,
+    is_from_version_5,
 )
 
 # No vote could have committed these.
@@ -83,7 +84,9 @@ def find_outcome_errors(history, round_id, outcome):
 
 
 def may_lower_expected_kw(history: History, rival_id: str, pledge: dict) -> bool:
-    """A finalization may omit what a rival round intended, and what a rival requested once the claim no longer waits."""
+    """A finalization of version 4 omits what a rival intended, and what it requested once the claim no longer waits."""
+    if is_from_version_5(history.outcomes[pledge["round_id"]]):
+        return False
     claim = replay_claims(history, pledge["round_id"])[pledge["resource"]]
     if history.outcomes[pledge["round_id"]]["status"] != "FINALIZED" or claim.expected_kw >= claim.attainable_kw:
         return False

@@ -30,7 +30,7 @@ final class ClosingModel {
     /** Only a decision says whether its search was limited. The search of a round of this size never is. */
     private static final int MAX_COMPLETE_SEARCH_PLEDGE_COUNT = 10;
 
-    boolean graceElapsed;
+    private boolean graceElapsed;
 
     private final RoundModel round;
     private final HomeModel home;
@@ -148,16 +148,30 @@ final class ClosingModel {
         if (attempt == 0 || parked) {
             violations.add(GRANTS, "round %s %s outside an attempt", round.id, step);
         }
-        if (graceElapsed || claimsByResource.isEmpty()) {
+        if (hasGrantWaitEnded() || claimsByResource.isEmpty()) {
             return;
         }
         BitSet possible = createSearch(claim -> claim.attainableKw).solveFitting(new BitSet());
         claimsByResource.forEach((resourceId, claim) -> {
-            if (claim.grantedKw < Math.min(claim.expectedKw, claim.sumKw(possible))) {
+            if (claim.grantedKw < Math.min(getAwaitedKw(claim), claim.sumKw(possible))) {
                 violations.add(
                         DISPOSITIONS, "round %s %s within grace, without its grant on %s", round.id, step, resourceId);
             }
         });
+    }
+
+    /** Returns the kW above which a finalization may call the pledges of {@code claim} taken. */
+    long getAwaitedKw(HomeClaim claim) {
+        return round.blockVersion.includesVersion5() ? claim.attainableKw : claim.expectedKw;
+    }
+
+    boolean hasGrantWaitEnded() {
+        return graceElapsed || (round.blockVersion.includesVersion5() && isPastCutoff(getLimitMillis()));
+    }
+
+    private boolean isPastCutoff(long limitMillis) {
+        return home.timeMillis
+                >= limitMillis - Math.clamp((limitMillis - attemptStartMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
     }
 
     private boolean hasFreshAnswer(String organizationId, long sinceMillis) {
@@ -177,7 +191,10 @@ final class ClosingModel {
         }
         if (request.getSequence() != claim.sequence + 1
                 || request.getKeepKw() > Math.min(claim.grantedKw, request.getRequestedKw())
-                || request.getIntendedKw() > (round.terms.getCapKw() == 0 ? request.getKeepKw() : 0)
+                || request.getIntendedKw()
+                        > (round.terms.getCapKw() == 0 && !round.blockVersion.includesVersion5()
+                                ? request.getKeepKw()
+                                : 0)
                 || (parked && request.getRequestedKw() > 0)) {
             violations.add(
                     GRANTS,
@@ -243,11 +260,8 @@ final class ClosingModel {
     }
 
     private void applyGraceElapsed() {
-        long marginMillis =
-                Math.clamp((getDeliveryLimitMillis() - attemptStartMillis) / 2, 0, MAX_CUTOFF_MARGIN_MILLIS);
         long waitedMillis = home.runningMillis - attemptStartRunningMillis;
-        if (waitedMillis < Terms.getGraceMillis(round.terms)
-                && home.timeMillis < getDeliveryLimitMillis() - marginMillis) {
+        if (waitedMillis < Terms.getGraceMillis(round.terms) && !isPastCutoff(getDeliveryLimitMillis())) {
             violations.add(DISPOSITIONS, "round %s ended its grace after running for %d ms", round.id, waitedMillis);
         }
         graceElapsed = true;

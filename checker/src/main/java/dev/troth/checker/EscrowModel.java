@@ -123,7 +123,7 @@ final class EscrowModel {
         long previousKw = claim.grantedKw;
         switch (event.getKindCase()) {
             case GRANT_REQUESTED -> grants.applyRequested(claim, event.getGrantRequested(), block);
-            case GRANT_REPORTED -> grants.applyReported(claim, event.getGrantReported());
+            case GRANT_REPORTED -> grants.applyReported(claim, event.getGrantReported(), block);
             case GRANT_RESTORED_KW -> grants.applyRestored(claim, event.getGrantRestoredKw());
             default -> grants.applyEnded(claim, event.getGrantEnded(), block);
         }

@@ -49,7 +49,7 @@ final class GrantModel {
         claim.resource.grants.add(claim);
     }
 
-    void applyReported(LocalClaim claim, GrantReport report) {
+    void applyReported(LocalClaim claim, GrantReport report, BlockContext block) {
         if (report.getGrantedKw() < claim.grantedKw) {
             violations.add(CORRECT_ANSWERS, "%s fell without its home's message", claim);
         }
@@ -64,7 +64,7 @@ final class GrantModel {
         }
         claim.setAmounts(report.getGrantedKw(), claim.declinedKw);
         claim.demandedKw = report.getWaiting() ? claim.demandedKw : claim.grantedKw;
-        checkEstimates(claim, report);
+        checkEstimates(claim, report, /* honoursIntents= */ !block.getVersion().includesVersion5());
     }
 
     void applyRestored(LocalClaim claim, long kw) {
@@ -140,7 +140,7 @@ final class GrantModel {
     }
 
     /** The home leaves out what exceeds an estimate, so the next amount that the pledges could use must not fit. */
-    private void checkEstimates(LocalClaim claim, GrantReport report) {
+    private void checkEstimates(LocalClaim claim, GrantReport report, boolean honoursIntents) {
         ResourceModel resource = claim.resource;
         if (resource.hasUnknownEnergy(claim.window)) {
             return;
@@ -153,7 +153,11 @@ final class GrantModel {
         long unexpectedKw = Math.max(report.getExpectedKw() + 1, liveKw.getMin());
         if (unexpectedKw <= Math.min(liveKw.getSum(), report.getAttainableKw())
                 && (report.getWaiting()
-                        ? resource.fitsBeside(claim, unexpectedKw, rival -> rival.request.getIntendedKw(), _ -> 0)
+                        ? resource.fitsBeside(
+                                claim,
+                                unexpectedKw,
+                                rival -> honoursIntents ? rival.request.getIntendedKw() : 0,
+                                _ -> 0)
                         : resource.fitsBeside(claim, unexpectedKw, rival -> rival.demandedKw, rival -> rival.kw))) {
             reportEstimate(claim, "expected_kw", report.getExpectedKw(), unexpectedKw);
         }

@@ -124,7 +124,7 @@ final class GrantSelectionChecker implements SelectionChecker {
         BitSet holding = solver.solveOffered(pledge -> selected.get(pledge.number - 1));
         IntPredicate holdsBeside = solver.conditions.matchHoldingBeside(selected);
         Predicate<HomePledge> isExpected =
-                closing.createSearch(claim -> claim.expectedKw).matchFitting(selected);
+                closing.createSearch(closing::getAwaitedKw).matchFitting(selected);
         return new Selection(
                 holding,
                 pledge -> switch (pledge.disposition) {
@@ -136,7 +136,7 @@ final class GrantSelectionChecker implements SelectionChecker {
                     case DISPOSITION_UNCONFIRMED ->
                         !pledge.withdrawn
                                 && isExpected.test(pledge)
-                                && (limited || (closing.graceElapsed && !isGranted.test(pledge)));
+                                && (limited || (closing.hasGrantWaitEnded() && !isGranted.test(pledge)));
                     case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
                     case DISPOSITION_DECLINED -> pledge.leftOut;
                     default -> false;

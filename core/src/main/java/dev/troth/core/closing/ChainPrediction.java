@@ -1,6 +1,7 @@
 package dev.troth.core.closing;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
@@ -15,11 +16,14 @@ import java.util.function.Function;
 /**
  * Predicts the outcomes of a home's waiting rounds, in priority order, from those that one block has decided. It assumes
  * that a waiting claim can gain only what the home's other rounds release. A wrong prediction changes only which round
- * gets the capacity.
+ * gets the capacity, so since rules version 5 rounds yield only if waiting could make one of them expire.
  */
 final class ChainPrediction {
     /** A round nearer to a decision than this has its own answer within two round trips, and so keeps its priority. */
     static final int MIN_YIELDING_DEPTH = 3;
+
+    /** Exceeds the time of one link of a chain, which is about 1.5 round trips. */
+    private static final long MAX_LINK_MILLIS = 1_000;
 
     /** In pledges and claims. A longer chain continues at its next decision. */
     private static final int MAX_WORK = 5_000;
@@ -97,6 +101,9 @@ final class ChainPrediction {
         }
         predicted.forEach(round -> predictResult(round, contexts.apply(round.round)));
 
+        if (predicted.stream().allMatch(round -> canAwaitChain(round, contexts.apply(round.round)))) {
+            return Map.of();
+        }
         Map<String, RoundEvent> events = new LinkedHashMap<>();
         for (PredictedRound round : predicted) {
             List<String> resourceIds = round.holdings.stream()
@@ -110,6 +117,12 @@ final class ChainPrediction {
             }
         }
         return events;
+    }
+
+    /** Returns whether the chain reaches the round before its limit if no round yields. */
+    private static boolean canAwaitChain(PredictedRound predicted, HomeContext home) {
+        return home.blockRules().has(Feature.YIELDS_ONLY_NEAR_LIMIT)
+                && home.nowMillis() + predicted.depth * MAX_LINK_MILLIS < ClosingTimes.getLimitMillis(predicted.round);
     }
 
     private PredictedRound addRound(ClosingRound round, List<Claim> claims) {

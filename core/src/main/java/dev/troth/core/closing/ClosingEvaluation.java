@@ -4,6 +4,7 @@ import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.GraceElapsed;
@@ -121,11 +122,18 @@ public final class ClosingEvaluation {
     }
 
     private boolean hasAllAnswers() {
-        return claims.stream().allMatch(this::isComplete) && !awaitsMeritOrder(state.getAttemptStartMillis());
+        return !awaitsGrants() && !awaitsMeritOrder(state.getAttemptStartMillis());
     }
 
-    private boolean isComplete(Claim claim) {
-        return claim.isComplete(neededKw[claim.index]);
+    /** The cutoff precedes {@code decide_by}, so a chain of waits behind a stalled round expires no round that meets its target. */
+    private boolean awaitsGrants() {
+        if (!home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS)) {
+            return claims.stream().anyMatch(claim -> !claim.isComplete(neededKw[claim.index]));
+        }
+        return home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis())
+                && claims.stream()
+                        .anyMatch(claim ->
+                                claim.getGrantedKw() < Math.min(claim.getAttainableKw(), neededKw[claim.index]));
     }
 
     /** A capped round waits for every owner that may answer in time, or it would call pledges in the order of the answers. */
@@ -159,9 +167,10 @@ public final class ClosingEvaluation {
         return awaitsAnswer ? null : decision;
     }
 
-    /** An intent lets rivals proceed while this round waits for other claims. A cap or a recall could remove any member. */
+    /** In version 4, an intent lets rivals proceed while this round waits for other claims. A cap or a recall could remove any member. */
     private long[] computeIntents(Selector.Result granted) {
         boolean statesIntent = granted.meetsTarget()
+                && !home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS)
                 && round.getTerms().getCapKw() == 0
                 && claims.stream().anyMatch(Claim::isContended)
                 && claims.stream().noneMatch(Claim::isRecalled);

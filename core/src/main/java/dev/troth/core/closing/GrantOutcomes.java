@@ -56,8 +56,9 @@ public final class GrantOutcomes {
                         .createMeritSelector(Claim::getGrantedKw)
                         .applyCap(selected, fresh, home.searchSteps())
                 : CappedSelection.applyCap(round, selected, fresh, home);
-        return new GrantOutcomes(round, capped.selected().members(), Claim::getExpectedKw)
-                .buildFinalization(capped, fresh, home);
+        ToLongFunction<Claim> limitKw =
+                home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS) ? Claim::getAttainableKw : Claim::getExpectedKw;
+        return new GrantOutcomes(round, capped.selected().members(), limitKw).buildFinalization(capped, fresh, home);
     }
 
     public static RoundEvent abortRound(ClosingRound round, AbortReason reason, HomeContext home) {

@@ -139,6 +139,12 @@ final class Grant {
         return report == null || (isWaiting() && nowMillis < untilMillis) ? request.getRequestedKw() : getGrantedKw();
     }
 
+    /** Returns the requested kW that the grant lacks and that no commitment has taken, as of the last report. */
+    long getLackingKw(long nowMillis) {
+        long expectedKw = report == null ? Long.MAX_VALUE : report.getExpectedKw();
+        return Math.max(0, Math.min(getRequestedKw(nowMillis), expectedKw) - getGrantedKw());
+    }
+
     boolean isWaiting() {
         return report != null && report.getWaiting();
     }

@@ -1,5 +1,7 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a resource's grants, which divides its free capacity by priority and reports what has changed. After a
- * complete pass, a second one would report nothing. Rounds that use locks precede all rounds that use grants.
+ * complete pass, a second one would report nothing. Before rules version 5, rounds that use locks precede all others.
  *
  * <p>Each step enters hypothetical amounts into the resource's {@link Capacity}, so that windows and energy budgets count
  * as they do everywhere else. All are removed before the first report.
@@ -20,6 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class GrantPass {
     /** Finding the smallest pledge of a claim reads all of its pledges, but only after that one has ended. */
     private static final int PLEDGES_PER_VISIT = 64;
+
+    /** @param round null if the demand precedes every claim */
+    private record LockDemand(@Nullable RoundPledges round, Window window, long kw) {
+        boolean precedes(Claim claim) {
+            return round == null || RoundPledges.PRIORITY.compare(round, claim.grant.round) < 0;
+        }
+    }
 
     private static final class Claim {
         final Grant grant;
@@ -48,14 +57,14 @@ final class GrantPass {
         /** What the capacity currently counts as locked for this claim. */
         long enteredKw;
 
-        Claim(Grant grant, @Nullable SharedClaim pledges, long nowMillis, boolean hasTimeout) {
+        Claim(Grant grant, @Nullable SharedClaim pledges, long nowMillis, boolean hasTimeout, boolean honoursIntent) {
             this.grant = grant;
             window = grant.getWindow();
             declinedKw = grant.getDeclinedKw();
             isRecallOverdue = grant.isRecallOverdue() || (hasTimeout && grant.isRecalled());
             // A home that does not answer gets nothing more.
             requestedKw = isRecallOverdue ? grant.getGrantedKw() : grant.getRequestedKw(nowMillis);
-            intendedKw = Math.max(grant.getRequest().getIntendedKw(), declinedKw);
+            intendedKw = Math.max(honoursIntent ? grant.getRequest().getIntendedKw() : 0, declinedKw);
             smallestKw = pledges == null ? 0 : pledges.getSmallestKw();
             totalKw = pledges == null ? 0 : pledges.sharedKw;
             grantedKw = grant.getGrantedKw();
@@ -80,15 +89,33 @@ final class GrantPass {
     private final ResourceActor resource;
     private final Capacity capacity;
     private final List<LockQueue.Requests> lockRequests;
+    /** By priority. */
+    private final List<LockDemand> lockDemands = new ArrayList<>(0);
+
+    private final boolean honoursIntents;
     private final List<Claim> claims;
+    private long waiterCount;
     private long pledgeCount;
     private long reportCount;
 
-    GrantPass(ResourceActor resource, long nowMillis) {
+    GrantPass(ResourceActor resource, long nowMillis, Rules rules) {
         this.resource = resource;
         Holdings holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
         lockRequests = resource.hasLockRequests() ? resource.getLockQueue().listRequests() : List.of();
+        honoursIntents = !rules.has(Feature.GRANTS_WITHOUT_INTENTS);
+        if (resource.hasLockRequests() && rules.has(Feature.MERGED_PRIORITY)) {
+            lockRequests.stream()
+                    .flatMap(requests -> requests.waiters.stream())
+                    .sorted(OwnPledge.PRIORITY)
+                    .forEach(waiter ->
+                            lockDemands.add(new LockDemand(waiter.getRound(), waiter.getWindow(), waiter.getKw())));
+            waiterCount = lockDemands.size();
+        } else {
+            lockRequests.stream()
+                    .filter(requests -> requests.waitingKw > 0)
+                    .forEach(requests -> lockDemands.add(new LockDemand(null, requests.window, requests.waitingKw)));
+        }
         Collection<Grant> grants = resource.hasLockRequests()
                 ? holdings.getGrants().listByPriority()
                 : holdings.getGrants().listUnsettled(capacity);
@@ -97,7 +124,7 @@ final class GrantPass {
         for (Grant grant : grants) {
             SharedClaim pledges = grant.getClaim();
             pledgeCount += pledges == null ? 0 : pledges.pledgeCount;
-            claims.add(new Claim(grant, pledges, nowMillis, hasTimeout));
+            claims.add(new Claim(grant, pledges, nowMillis, hasTimeout, honoursIntents));
         }
     }
 
@@ -111,7 +138,7 @@ final class GrantPass {
         }
         claims.forEach(claim -> enterKw(claim, claim.grant.getGrantedKw()));
 
-        GrantRivals rivals = new GrantRivals(resource);
+        GrantRivals rivals = new GrantRivals(resource, honoursIntents);
         for (Claim claim : claims) {
             GrantReport report = createReport(claim);
             if (report.equals(claim.grant.getReport())) {
@@ -121,8 +148,9 @@ final class GrantPass {
                 return false;
             }
             if (report.getExpectedKw() < claim.totalKw) {
+                boolean omitsRecallable = claim.isWaiting() || (!honoursIntents && claim.attainableKw < claim.totalKw);
                 report = report.toBuilder()
-                        .addAllTakenBy(rivals.listTakerIds(claim.grant.round, claim.isWaiting()))
+                        .addAllTakenBy(rivals.listTakerIds(claim.grant.round, omitsRecallable))
                         .build();
             }
             reportCount++;
@@ -141,6 +169,7 @@ final class GrantPass {
         return claims.size()
                 + (pledgeCount + resource.getHoldings().getGrants().size()) / PLEDGES_PER_VISIT
                 + lockRequests.size()
+                + waiterCount
                 + queue.precommitted.size()
                 + queue.recallable.size();
     }
@@ -163,14 +192,15 @@ final class GrantPass {
 
     private void computeShares() {
         WindowUnion demanded = new WindowUnion();
-        for (LockQueue.Requests requests : lockRequests) {
-            if (requests.waitingKw > 0) {
-                demanded.add(capacity.getConflictSpan(requests.window));
-            }
-        }
-        addLockRequests(1);
+        int demandCount = 0;
         claims.forEach(claim -> enterKw(claim, claim.intendedKw));
         for (Claim claim : claims) {
+            while (demandCount < lockDemands.size()
+                    && lockDemands.get(demandCount).precedes(claim)) {
+                LockDemand demand = lockDemands.get(demandCount++);
+                demanded.add(capacity.getConflictSpan(demand.window()));
+                capacity.add(demand.window(), 0, 0, demand.kw());
+            }
             claim.availableKw = getFreeKw(claim);
             claim.shareKw = Math.clamp(claim.availableKw, 0, Math.min(claim.requestedKw, claim.expectedKw));
             if (claim.shareKw > claim.grantedKw) {
@@ -181,7 +211,7 @@ final class GrantPass {
             }
             enterKw(claim, claim.shareKw);
         }
-        addLockRequests(-1);
+        lockDemands.subList(0, demandCount).forEach(demand -> capacity.add(demand.window(), 0, 0, -demand.kw()));
     }
 
     /** Returns whether a grant rose. */
@@ -231,9 +261,5 @@ final class GrantPass {
 
     private void addTakenKw(Claim claim, long kw) {
         capacity.add(claim.window, 0, kw, 0);
-    }
-
-    private void addLockRequests(int sign) {
-        lockRequests.forEach(requests -> capacity.add(requests.window, 0, 0, sign * requests.waitingKw));
     }
 }

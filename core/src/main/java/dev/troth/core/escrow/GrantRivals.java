@@ -20,20 +20,22 @@ final class GrantRivals {
     }
 
     private final ResourceActor resource;
+    private final boolean honoursIntents;
     private @Nullable WindowMap<WindowRounds> intending;
     private @Nullable WindowMap<WindowRounds> holding;
 
-    GrantRivals(ResourceActor resource) {
+    GrantRivals(ResourceActor resource, boolean honoursIntents) {
+        this.honoursIntents = honoursIntents;
         this.resource = resource;
     }
 
-    /** A claim that {@code isWaiting} still expects what other rounds hold without an intent. */
-    List<String> listTakerIds(RoundPledges round, boolean isWaiting) {
+    /** @param omitsRecallable whether to omit the rounds that only hold a grant or a lock, which they can still release */
+    List<String> listTakerIds(RoundPledges round, boolean omitsRecallable) {
         Holdings holdings = resource.getHoldings();
         Window span = holdings.getCapacity().getConflictSpan(round.getWindow());
         return holdings.listHolderIds(
                 span,
-                (isWaiting ? getIntending() : getHolding())
+                (omitsRecallable ? getIntending() : getHolding())
                         .streamOverlapping(span)
                         .flatMap(entry -> entry.rounds.stream())
                         .filter(rival -> !rival.equals(round)));
@@ -43,7 +45,7 @@ final class GrantRivals {
         if (intending == null) {
             intending = indexRounds(
                     resource.getLockQueue().precommitted.stream(),
-                    grant -> grant.getRequest().getIntendedKw() > 0 || grant.getDeclinedKw() > 0);
+                    grant -> (honoursIntents && grant.getRequest().getIntendedKw() > 0) || grant.getDeclinedKw() > 0);
         }
         return intending;
     }

@@ -12,6 +12,7 @@ import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,16 @@ final class LockPass {
         }
     }
 
+    /** A round that waits for the locks of later rounds in {@code span}. */
+    private record Recaller(RoundPledges round, Window span) {}
+
     private final Holdings holdings;
     private final Capacity capacity;
     private final LockQueue queue;
+    private final List<GrantDemand> grantDemands;
+
+    /** How many of {@link #grantDemands} are in {@link #blockedWindows}. */
+    private int blockingDemandCount;
 
     private final BiConsumer<OwnPledge, LockChanged> recorder;
     private final Rules blockRules;
@@ -52,7 +60,7 @@ final class LockPass {
     /** The first blocked waiter of each window that has one. Priority descends. */
     private final List<OwnPledge> blocked = new ArrayList<>();
 
-    /** The spans of {@link #blocked}. */
+    /** The spans of {@link #blocked}, and of the grant demands that precede the current waiter. */
     private final WindowUnion blockedWindows = new WindowUnion();
     /** Empty until a waiter is blocked. */
     private Map<Window, Window> scarceSpans = Map.of();
@@ -73,6 +81,7 @@ final class LockPass {
     private long takerVisitCount;
 
     /**
+     * @param grantDemands by priority
      * @param canRetry whether a round's home can ask again after a TAKEN vote
      * @param workLimit the number of changes after which to stop. It is raised to the number of visits that the next
      *     pass has to repeat
@@ -81,6 +90,7 @@ final class LockPass {
      */
     LockPass(
             ResourceActor resource,
+            List<GrantDemand> grantDemands,
             Rules blockRules,
             Predicate<RoundPledges> canRetry,
             long workLimit,
@@ -90,6 +100,7 @@ final class LockPass {
         capacity = holdings.getCapacity();
         queue = resource.getLockQueue();
 
+        this.grantDemands = grantDemands;
         this.recorder = recorder;
         this.blockRules = blockRules;
         this.canRetry = canRetry;
@@ -146,6 +157,12 @@ final class LockPass {
         while (canChange() && !unblocked.isEmpty()) {
             Head head = unblocked.remove();
             OwnPledge waiter = head.waiter();
+            while (blockingDemandCount < grantDemands.size()
+                    && RoundPledges.PRIORITY.compare(
+                                    grantDemands.get(blockingDemandCount).round(), waiter.getRound())
+                            < 0) {
+                blockedWindows.add(grantDemands.get(blockingDemandCount++).span());
+            }
             if (isTaken(waiter)) {
                 recordTaken(waiter);
             } else if (isFree(waiter)) {
@@ -220,17 +237,27 @@ final class LockPass {
 
     /** Recalls each lock that competes with a blocked round of higher priority. */
     private void recallLocks() {
+        List<Recaller> recallers = new ArrayList<>();
+        grantDemands.stream()
+                .filter(GrantDemand::recallsLocks)
+                .forEach(demand -> recallers.add(new Recaller(demand.round(), demand.span())));
+        OwnPledge firstHolder = null;
+        if (!recallers.isEmpty() && !queue.recallable.isEmpty()) {
+            firstHolder = queue.recallable.first();
+        } else if (!blocked.isEmpty()) {
+            firstHolder = queue.recallable.higher(blocked.getFirst());
+        }
+        blocked.forEach(waiter -> recallers.add(new Recaller(waiter.getRound(), getBlockedSpan(waiter))));
+        recallers.sort(Comparator.comparing(Recaller::round, RoundPledges.PRIORITY));
         WindowUnion conflictingWindows = new WindowUnion();
         int conflictingCount = 0;
-        for (OwnPledge holder = blocked.isEmpty() ? null : queue.recallable.higher(blocked.getFirst());
-                holder != null && canChange();
-                holder = queue.recallable.higher(holder)) {
+        for (OwnPledge holder = firstHolder; holder != null && canChange(); holder = queue.recallable.higher(holder)) {
             visitCount++;
-            while (conflictingCount < blocked.size()
+            while (conflictingCount < recallers.size()
                     && RoundPledges.PRIORITY.compare(
-                                    blocked.get(conflictingCount).getRound(), holder.getRound())
+                                    recallers.get(conflictingCount).round(), holder.getRound())
                             < 0) {
-                conflictingWindows.add(getBlockedSpan(blocked.get(conflictingCount++)));
+                conflictingWindows.add(recallers.get(conflictingCount++).span());
             }
             if (conflictingWindows.overlaps(holder.getWindow())) {
                 changeState(holder, LOCK_STATE_RECALLED);

@@ -101,9 +101,14 @@ final class LockScheduler {
                 && (resource = timers.pollDue(nowMillis)) != null) {
             boolean complete = true;
             long visitCount = 0;
-            if (resource.hasLockRequests()) {
+            List<GrantDemand> demands = GrantDemand.listAll(resource, block);
+            long demandVisitCount = GrantDemand.competesWithLocks(resource, block)
+                    ? resource.getHoldings().getGrants().size()
+                    : 0;
+            if (resource.hasLockRequests() || !demands.isEmpty()) {
                 LockPass pass = new LockPass(
                         resource,
+                        demands,
                         block.rules(),
                         canRetry,
                         boundsVotes ? Math.min(remainingWork, MAX_CHANGES_PER_PASS) : remainingWork,
@@ -115,11 +120,15 @@ final class LockScheduler {
                 visitCount += pass.getVisitCount();
             }
             if (complete && resource.hasGrants()) {
-                GrantPass pass = new GrantPass(resource, nowMillis);
+                GrantPass pass = new GrantPass(resource, nowMillis, block.rules());
                 complete = pass.run(MAX_CHANGES_PER_PASS, this::recordReport);
+                // The reports can end a demand that blocks a lock request, or show that a lock must be recalled.
+                complete = complete && demands.equals(GrantDemand.listAll(resource, block));
                 remainingWork -= pass.getReportCount() + pass.getVisitCount();
                 visitCount += pass.getVisitCount();
             }
+            remainingWork -= demandVisitCount;
+            visitCount += demandVisitCount;
             resource.earliestLockPassMillis = visitCount > BASE_WORK ? nowMillis + visitCount / VISITS_PER_MILLI : 0;
             resource.lockPassMillis = complete || !hasRequests(resource) ? TimerQueue.NEVER : nowMillis;
             resources.markChanged(resource);

@@ -123,6 +123,9 @@ final class PledgeCommands {
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
         ApiError refusal = isRetired ? overload : checkNewPledge(resource, round, terms, replaced, block);
+        if (refusal != null && refusal.getCode() == ERROR_CODE_OVERLOADED) {
+            return refuse(refusal);
+        }
         if (refusal != null) {
             PledgeRefused refused = PledgeRefused.newBuilder()
                     .setTerms(terms)

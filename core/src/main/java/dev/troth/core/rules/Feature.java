@@ -210,6 +210,14 @@ public enum Feature {
     DISCARDED_ENERGY_OVERDRAWS(3),
     /** A firm pledge leaves room for every set of a round's shared pledges that fits, in whichever order they arrived. */
     PROTECTED_SUBSETS(5),
+    /** No intent is stated or honoured, and only capacity that is not attainable makes a pledge CAPACITY_TAKEN. */
+    GRANTS_WITHOUT_INTENTS(5),
+    /** The rounds of a chain yield only if one of them could otherwise reach its limit. */
+    YIELDS_ONLY_NEAR_LIMIT(5),
+    /** Locks and grants have one order of priority. */
+    MERGED_PRIORITY(5),
+    /** A firm pledge that only grants or recallable locks exclude gets a retryable refusal. */
+    RETRYABLE_GRANT_CONFLICTS(5),
     /** A grant that is empty or all declined prevents no deletion. */
     DELETION_BESIDE_EMPTY_GRANTS(5),
     /** A participant's departure waits only for the windows in which it has a commitment. */

@@ -213,7 +213,9 @@ final class ClosingOracle {
                             search.filterByOwner(active, id -> !block.mayBeOverdue(id)), id -> getClaim(id).expectedKw))
                     .as(describeCheck("JUSTIFIED_PARKING", block))
                     .isEmpty();
-        } else if (isGraceElapsed || block.timeMillis() >= getCutoffMillis(attemptStartMillis, deliveryLimitMillis)) {
+        } else if (isGraceElapsed
+                || isPastVersion5Cutoff(block)
+                || block.timeMillis() >= getCutoffMillis(attemptStartMillis, deliveryLimitMillis)) {
             BitSet fresh = filterFresh(active, block);
             boolean mayAwaitAnswers = block.timeMillis() >= deliveryLimitMillis - ACTIVATION_MARGIN_MILLIS
                     || (terms.getCapKw() != 0 && block.timeMillis() < getCutoffMillis(readyMillis, limitMillis));
@@ -263,11 +265,11 @@ final class ClosingOracle {
                 .as(describeCheck("FRESH_DECISION", block))
                 .matches(search::meetsTarget);
         checkDeferral(decided, committed, block);
-        if (!isGraceElapsed) {
+        if (!isGraceElapsed && !isPastVersion5Cutoff(block)) {
             search.sumClaims(search.solveFitting(active, id -> getClaim(id).attainableKw))
                     .forEach((resourceId, neededKw) -> assertThat(getGrantedKw(resourceId))
                             .as(describeCheck("FULL_GRACE for " + resourceId, block))
-                            .isGreaterThanOrEqualTo(Math.min(neededKw, getClaim(resourceId).expectedKw)));
+                            .isGreaterThanOrEqualTo(Math.min(neededKw, getAwaitedKw(resourceId, block))));
         }
         if (!decided.getSearchLimited()) {
             assertThat(search.listFittingSets(active, this::getGrantedKw))
@@ -286,7 +288,7 @@ final class ClosingOracle {
                     .as(describeCheck("disposition of pledge index " + index, block))
                     .matches(_ -> search.isShared(index) && neededKw > getGrantedKw(resourceId), "exceeds a grant")
                     .isEqualTo(
-                            neededKw > getClaim(resourceId).expectedKw
+                            neededKw > getAwaitedKw(resourceId, block)
                                     ? DISPOSITION_CAPACITY_TAKEN
                                     : DISPOSITION_UNCONFIRMED);
         }
@@ -318,6 +320,18 @@ final class ClosingOracle {
 
     private static long getCutoffMillis(long startMillis, long limitMillis) {
         return limitMillis - Math.clamp((limitMillis - startMillis) / 2, 0, 2_000);
+    }
+
+    private boolean isPastVersion5Cutoff(BlockState block) {
+        return isVersion5(block) && block.timeMillis() >= getCutoffMillis(attemptStartMillis, limitMillis);
+    }
+
+    private long getAwaitedKw(String resourceId, BlockState block) {
+        return isVersion5(block) ? getClaim(resourceId).attainableKw : getClaim(resourceId).expectedKw;
+    }
+
+    private boolean isVersion5(BlockState block) {
+        return home.rulesByHeight.get(block.height()).includes(Rules.VERSION_5);
     }
 
     private long getGrantedKw(String resourceId) {

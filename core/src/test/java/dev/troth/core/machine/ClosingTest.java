@@ -341,7 +341,7 @@ class ClosingTest extends Scenario {
     }
 
     @Test
-    void resolvesAChainOfContendedRoundsInParallel() {
+    void resolvesAChainOfContendedRounds() {
         List<String> roundIds =
                 IntStream.range(10, 30).mapToObj(number -> "home:r" + number).toList();
         putResources(40, "east:link0");
@@ -352,8 +352,8 @@ class ClosingTest extends Scenario {
             submitAccepted(roundIds.get(index), "right" + index, createShared("east:link" + (index + 1), 40));
         }
 
-        // Two round trips. One round after another would take twenty.
-        federation.runUntil(DEADLINE + 150);
+        // Precommits and intents take two round trips. Without them, each round takes a report and a probe.
+        federation.runUntil(DEADLINE + (statesIntentOrPrecommits() ? 150 : roundIds.size() * 140L));
 
         assertThat(roundIds).allMatch(roundId -> getRound(roundId).getStatus() == ROUND_STATUS_FINALIZED);
         assertThat(getRound("home:r29").getPledgesList())
@@ -378,6 +378,7 @@ class ClosingTest extends Scenario {
 
     @Test
     void expiresAtDecideByWhileItAwaitsASharedPledge() {
+        assumeTrue(statesIntentOrPrecommits());
         openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
 
         federation.runUntil(DEADLINE + 1_200);
@@ -388,7 +389,7 @@ class ClosingTest extends Scenario {
 
     @Test
     void parksARivalOfAnIntentUntilTheRoundIsCancelled() {
-        assumeTrue(usesGrants());
+        assumeTrue(initialRules == Rules.VERSION_4);
         openRoundsBehindAStalledOne(createRoundTerms(40));
         assertThat(hasRoundEvent("home:second", event -> hasRequest(event, request -> request.getIntendedKw() == 40)))
                 .isTrue();
@@ -448,6 +449,10 @@ class ClosingTest extends Scenario {
     }
 
     /** The second round locks west's plant and queues behind the first for east's. The third needs west's plant. */
+    private boolean statesIntentOrPrecommits() {
+        return !initialRules.has(Feature.GRANTS_WITHOUT_INTENTS);
+    }
+
     private void openRoundsBehindAStalledOne(RoundTerms.Builder secondTerms) {
         openRound("home:first", createRoundTerms(80));
         openRound("home:second", secondTerms);

@@ -6,6 +6,7 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -53,12 +54,25 @@ class ContendedChainTest extends Scenario {
                         .mapToObj(index -> index % 2 == 0 ? ROUND_STATUS_FINALIZED : ROUND_STATUS_ABORTED)
                         .toList());
 
-        if (usesGrants()) {
+        if (initialRules == Rules.VERSION_4) {
             assertThat(roundIds).allMatch(id -> getRound(id).getDecidedAtMillis() < DEADLINE + 4 * REPLY_MILLIS);
         } else {
             assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));
         }
         federation.runFor(60_000);
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void decidesAChainAtOnceIfWaitingWouldReachDecideBy() throws VerificationException {
+        assumeTrue(usesGrants());
+        List<String> roundIds =
+                openChain(ROUND_COUNT, _ -> "home", createRoundTerms(20).setDecideByMillis(DEADLINE + 1_000));
+
+        federation.runUntil(DEADLINE + 60_000);
+
+        assertThat(listFinalized(roundIds)).hasSize(ROUND_COUNT / 2);
+        assertThat(roundIds).allMatch(id -> getRound(id).getDecidedAtMillis() < DEADLINE + 4 * REPLY_MILLIS);
         Promises.checkAll(federation);
     }
 
@@ -93,7 +107,7 @@ class ContendedChainTest extends Scenario {
 
     @Test
     void usesTheCapacityOfARoundThatFailsAgainstThePrediction() throws VerificationException {
-        List<String> roundIds = openChain(7, _ -> "home", createRoundTerms(20));
+        List<String> roundIds = openChain(7, _ -> "home", createRoundTerms(20).setDecideByMillis(DEADLINE + 2_000));
         while (federation.getTimeMillis() < DEADLINE + 1_000
                 && !hasRoundEvent(roundIds.getFirst(), RoundEvent::hasDecided)) {
             federation.runUntil(Math.max(DEADLINE, federation.getTimeMillis() + 1));

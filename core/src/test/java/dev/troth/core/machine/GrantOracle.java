@@ -48,6 +48,7 @@ final class GrantOracle {
     private final Map<String, RoundTerms> termsByRound;
     private final Map<String, GrantModel> liveByRound = new HashMap<>();
     private final Map<String, GrantModel> endedByRound = new HashMap<>();
+    private boolean isVersion5;
 
     GrantOracle(EscrowOracle resource, Map<String, RoundTerms> termsByRound) {
         this.resource = resource;
@@ -143,7 +144,8 @@ final class GrantOracle {
     }
 
     /** Call it after the last event of a block. Requires that the bound on a block's work has delayed no pass. */
-    void checkBlock(String resourceId, long timeMillis) {
+    void checkBlock(String resourceId, long timeMillis, boolean isVersion5Block) {
+        isVersion5 = isVersion5Block;
         for (GrantModel grant : endedByRound.values()) {
             assertThat(grant.consumedKw)
                     .as("consumed_kw of %s in %s", resourceId, grant.roundId)
@@ -155,15 +157,16 @@ final class GrantOracle {
                 .sorted(Comparator.<GrantModel>comparingLong(grant -> grant.terms.getDeadlineMillis())
                         .thenComparing(grant -> grant.roundId))
                 .toList();
-        byPriority.forEach(grant -> grant.shareKw = grant.request.getIntendedKw());
-        List<Load> demands = new ArrayList<>(resource.listLoads(pledge -> pledge.getDemandedKw() - pledge.getUsedKw()));
+        byPriority.forEach(grant -> grant.shareKw = getIntendedKw(grant));
+        List<Load> demands = new ArrayList<>();
         for (GrantModel grant : byPriority) {
             grant.requestedKw =
                     timeMillis < grant.untilMillis && !grant.isRecallOverdue ? grant.requestedKw : grant.grantedKw;
-            grant.availableKw = getFreeKw(
-                    grant,
-                    PledgeModel::getDemandedKw,
-                    other -> other.isRecallOverdue ? other.grantedKw : other.shareKw);
+            ToLongFunction<PledgeModel> demandedKw =
+                    pledge -> precedes(pledge, grant) ? pledge.getDemandedKw() : pledge.getUsedKw();
+            demands.addAll(resource.listLoads(pledge -> demandedKw.applyAsLong(pledge) - pledge.getUsedKw()));
+            grant.availableKw =
+                    getFreeKw(grant, demandedKw, other -> other.isRecallOverdue ? other.grantedKw : other.shareKw);
             grant.shareKw = Math.clamp(grant.availableKw, 0, Math.min(grant.requestedKw, getExpectedKw(grant)));
             if (grant.shareKw > grant.grantedKw) {
                 demands.add(new Load(grant.terms.getWindow(), grant.shareKw - grant.grantedKw));
@@ -176,6 +179,16 @@ final class GrantOracle {
                     .as("last report of %s to %s at time_millis=%d", resourceId, grant.roundId, timeMillis)
                     .isEqualTo(createReport(grant).build());
         }
+    }
+
+    private boolean precedes(PledgeModel lockRequest, GrantModel grant) {
+        int order = Long.compare(
+                termsByRound.get(lockRequest.roundId).getDeadlineMillis(), grant.terms.getDeadlineMillis());
+        return !isVersion5 || (order == 0 ? lockRequest.roundId.compareTo(grant.roundId) : order) < 0;
+    }
+
+    private long getIntendedKw(GrantModel grant) {
+        return isVersion5 ? 0 : grant.request.getIntendedKw();
     }
 
     private boolean competesWith(GrantModel grant, Load load) {
@@ -208,7 +221,7 @@ final class GrantOracle {
     }
 
     private long getExpectedKw(GrantModel grant) {
-        return normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, other -> other.request.getIntendedKw()));
+        return normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, this::getIntendedKw));
     }
 
     private long normalizeKw(GrantModel grant, long kw) {

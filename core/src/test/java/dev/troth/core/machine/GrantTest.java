@@ -12,6 +12,7 @@ import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_CAPACITY_IN_USE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -20,6 +21,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.GrantReport;
+import dev.troth.proto.ReleaseLocks;
 import dev.troth.proto.StreamMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,16 +57,16 @@ class GrantTest extends ScriptedGrants {
     }
 
     @Test
-    void lowersWhatARivalExpectsButNotWhatItCanAttainByAnIntent() {
+    void recallsAnIntendedGrantForAnEarlierRound() {
         ScriptedRound later = announceRound("b", 100);
         ScriptedRound earlier = announceRound("a", 60);
         later.sendRequest(0, 100);
         later.sendRequests(later.createRequest(100, 100).setIntendedKw(100));
         earlier.sendRequest(0, 60);
 
-        assertThat(later.getLastReport().getKeepKw()).isEqualTo(100);
-        assertThat(describeReport(earlier)).isEqualTo("granted=0 keep=0 expected=0 attainable=60 waiting");
-        assertThat(earlier.getLastReport().getTakenByList()).containsExactly(later.id);
+        assertThat(later.getLastReport().getKeepKw()).isEqualTo(40);
+        assertThat(describeReport(earlier)).isEqualTo("granted=0 keep=0 expected=60 attainable=60 waiting");
+        assertThat(earlier.getLastReport().getTakenByList()).isEmpty();
 
         later.sendOutcome();
 
@@ -115,7 +117,8 @@ class GrantTest extends ScriptedGrants {
         ApiError refusal = getRefusal(putResource(PLANT, createResourceTerms(79)));
         assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_CAPACITY_IN_USE);
         assertThat(refusal.getMessage()).contains(first.id);
-        assertThat(firm.tryPledge(createFirm(PLANT, 21)).getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+        assertThat(firm.tryPledge(createFirm(PLANT, 21)).getCode()).isEqualTo(ERROR_CODE_OVERLOADED);
+        assertThat(firm.tryPledge(createFirm(PLANT, 61)).getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
         assertThat(getResource(PLANT).getEscrow(0).getLockedKw()).isEqualTo(80);
         assertThat(getResource(PLANT).getHoldersList()).hasSize(2).allMatch(EscrowHolder::getLocked);
         assertThat(firm.tryPledge(createFirm(PLANT, 20)).getMessage()).isEmpty();
@@ -123,9 +126,60 @@ class GrantTest extends ScriptedGrants {
 
     @ParameterizedTest
     @EnumSource(names = {"VERSION_1", "VERSION_2", "VERSION_3"})
-    void recallsEvenAnIntendedGrantForALockRequest(Rules oldRules) {
+    void recallsALaterLockForAGrantRequest(Rules oldRules) {
         ScriptedRound granted = announceRound("a", 100);
         ScriptedRound old = announceRound("b", oldRules, createRoundTerms(1), 60);
+        old.sendPrepare(1);
+        granted.sendRequest(0, 100);
+
+        assertThat(old.listSent().getLast().hasRecall()).isTrue();
+
+        old.sendMessage(StreamMessage.newBuilder()
+                .setReleaseLocks(ReleaseLocks.newBuilder().addNumbers(1)));
+        old.sendPrepare(1);
+
+        assertThat(old.listSent().getLast().getVotes().getBusyList()).containsExactly(1);
+        assertThat(describeReport(granted)).isEqualTo("granted=100 keep=100 expected=100 attainable=100");
+
+        granted.sendOutcome();
+
+        assertThat(old.listSent().getLast().getVotes().getReadyList()).containsExactly(1);
+    }
+
+    @Test
+    void locksForALaterRoundOnceAnEarlierGrantRequestTimesOut() {
+        announceRound("a", 60).sendRequest(0, 60);
+        announceRound("b", 60).sendRequest(0, 60);
+        ScriptedRound old = announceRound("c", Rules.VERSION_3, createRoundTerms(1), 40);
+        federation.runFor(TIMEOUT_MILLIS / 2);
+        old.sendPrepare(1);
+
+        assertThat(old.listSent().getLast().getVotes().getBusyList()).containsExactly(1);
+
+        federation.runFor(TIMEOUT_MILLIS / 2);
+
+        assertThat(old.listSent().getLast().getVotes().getReadyList()).containsExactly(1);
+    }
+
+    @Test
+    void namesOnlyTheRoundThatHasTakenCapacity() {
+        ScriptedRound committed = announceRound("a", 50);
+        ScriptedRound holder = announceRound("b", 50);
+        ScriptedRound last = announceRound("c", 100);
+        committed.sendRequest(0, 50);
+        holder.sendRequest(0, 50);
+        holder.sendRequests(holder.createRequest(50, 50).setIntendedKw(50));
+        committed.sendOutcome(1);
+        last.sendRequest(0, 0);
+
+        assertThat(last.getLastReport().getTakenByList()).containsExactly(committed.id);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_1", "VERSION_2", "VERSION_3"})
+    void recallsALaterGrantForALockRequest(Rules oldRules) {
+        ScriptedRound granted = announceRound("b", 100);
+        ScriptedRound old = announceRound("a", oldRules, createRoundTerms(1), 60);
         granted.sendRequest(0, 100);
         granted.sendRequests(granted.createRequest(100, 100).setIntendedKw(100));
         old.sendPrepare(1);

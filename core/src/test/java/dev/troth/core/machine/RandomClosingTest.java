@@ -54,7 +54,13 @@ class RandomClosingTest {
         });
     }
 
-    private static void checkSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
+    @Test
+    void decidesCorrectlyAndInTimeWithTheIntentsOfVersion4() {
+        assertThat(observeSeeds(100, seed -> new ClosingWorkload(seed, Rules.VERSION_4, EscrowLimits.DEFAULT)))
+                .contains(Coverage.INTENT);
+    }
+
+    private static Set<Object> observeSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         Seeds.checkAll(seedCount, seed -> {
             ClosingWorkload workload = createWorkload.apply(seed);
@@ -73,9 +79,12 @@ class RandomClosingTest {
                 }
             }
         });
+        return observed;
+    }
 
-        assertThat(observed)
-                .containsAll(EnumSet.allOf(Coverage.class))
+    private static void checkSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
+        assertThat(observeSeeds(seedCount, createWorkload))
+                .containsAll(EnumSet.complementOf(EnumSet.of(Coverage.INTENT)))
                 .containsAll(EnumSet.allOf(Rules.class))
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.range(DISPOSITION_COMMITTED, DISPOSITION_DECLINED))

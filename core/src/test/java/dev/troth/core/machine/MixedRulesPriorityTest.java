@@ -3,23 +3,21 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
-import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Escrow faults that rounds of earlier rules cause at upgraded organizations. Each test passes only while its fault exists. */
-@Tag("known-issue")
-class MixedRulesKnownIssueTest extends Scenario {
-    MixedRulesKnownIssueTest() {
+/** A round with locks and a round with grants share a resource. */
+class MixedRulesPriorityTest extends Scenario {
+    MixedRulesPriorityTest() {
         super(Rules.VERSION_3);
     }
 
     @Test
-    void givesAnEarlierRoundsGrantToALaterRoundOfVersion3() {
+    void keepsAnEarlierRoundsGrantBesideALaterRoundOfVersion3() {
         activateRules(Rules.NEWEST, "home", "east", "west");
         putResources(100, "east:plant", "west:plant");
         openRound(
@@ -33,10 +31,9 @@ class MixedRulesKnownIssueTest extends Scenario {
 
         federation.runUntil(DEADLINE + 30_000);
 
-        // Expected failure: West returns within the grace, so the earlier round should finalize.
         assertThat(getRound("home:earlier").getRulesVersion()).isEqualTo(Rules.NEWEST.getVersion());
-        assertThat(getRound("home:earlier").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
-        assertThat(getPledge("east:earlier").getTakenByList()).containsExactly("north:later");
+        assertThat(getRound("home:earlier").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getPledge("east:later").getTakenByList()).containsExactly("home:earlier");
     }
 
     private void activateRules(Rules rules, String... organizationIds) {

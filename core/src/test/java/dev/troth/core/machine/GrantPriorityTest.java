@@ -8,8 +8,8 @@ import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.getRefusal;
-import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
+import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,18 +18,18 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Condition;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundTerms;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Open faults in which round gets a resource. Each test passes only while its fault exists. */
-@Tag("known-issue")
-class GrantKnownIssueTest extends Scenario {
+/** Which round gets a contended resource, and what the others are told. */
+class GrantPriorityTest extends Scenario {
     private static final String BATTERY = "east:battery";
 
     @Test
-    void refusesAFirmPledgeBesideTheEarlyGrantsOfRoundsThatAbort() {
+    void acceptsTheRetryOfAFirmPledgeThatOnlyEarlyGrantsExcluded() {
         putResources(100, BATTERY);
         List<String> roundIds =
                 IntStream.range(0, 260).mapToObj(index -> "home:r" + index).toList();
@@ -47,19 +47,19 @@ class GrantKnownIssueTest extends Scenario {
                     createShared(BATTERY, 50)
                             .setCondition(Condition.newBuilder().setTotalAtLeastKw(500)));
         }
+        openRound("home:later", createRoundTerms(50).setDeadlineMillis(DEADLINE + 10_000));
         federation.runUntil(DEADLINE - 400);
 
-        ApiError refusal = getRefusal(submitPledge(roundIds.get(2), "firm", createFirm(BATTERY, 50)));
+        ApiError refusal = getRefusal(submitPledge("home:later", "firm", createFirm(BATTERY, 50)));
         federation.runUntil(DEADLINE + 5_000);
 
-        // Expected failure: 50 kW fit beside either claim, so the pledge should be accepted, or its refusal retryable.
-        assertThat(refusal.getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
-        assertThat(refusal.getRetryable()).isFalse();
-        assertThat(getResource(BATTERY).getHoldersList()).isEmpty();
+        assertThat(refusal.getRetryable()).isTrue();
+        assertThat(refusal.getMessage()).contains("the grants of undecided rounds leave 0 kW");
+        submitAccepted("home:later", "firm", createFirm(BATTERY, 50));
     }
 
     @Test
-    void marksAPledgeAsTakenByARoundThatIsThenCancelled() {
+    void commitsAPledgeWhoseRivalIsCancelledWithinGrace() {
         putResources(400, BATTERY, "east:pump", "east:plant", "west:factory");
         openRound("home:blocked", createRoundTerms(800).setGraceMillis(30_000));
         openRound("home:rival", createRoundTerms(400).setGraceMillis(30_000).setDeadlineMillis(DEADLINE + 1_000));
@@ -76,31 +76,47 @@ class GrantKnownIssueTest extends Scenario {
         federation.execute("home", OPERATOR, createCancel("home:rival"));
         federation.runUntil(DEADLINE + 10_000);
 
-        // Expected failure: the battery became free within the later round's grace, so its pledge should be committed.
-        assertThat(getPledge("east:later-battery").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
-        assertThat(getPledge("east:later-battery").getTakenByList()).containsExactly("home:rival");
-        assertThat(getResource(BATTERY).getHoldersList()).isEmpty();
+        assertThat(getPledge("east:later-battery").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
     }
 
     @Test
-    void finalizesTheLaterRoundOfAChainAfterAWrongPrediction() {
-        List<String> roundIds = openChain(7, /* alternatesHomes= */ false);
-        while (federation.getTimeMillis() < DEADLINE + 1_000
-                && !hasRoundEvent(roundIds.getFirst(), RoundEvent::hasDecided)) {
-            federation.runUntil(Math.max(DEADLINE, federation.getTimeMillis() + 1));
-        }
+    void finalizesEveryRoundOfAChainBehindAStalledRoundBeforeDecideBy() {
+        List<String> roundIds =
+                openChain(20, /* alternatesHomes= */ false, createRoundTerms(10).setDecideByMillis(DEADLINE + 1_000));
+        openRound("home:a-stalled", createRoundTerms(20));
+        putResources(10, "west:factory");
+        submitAccepted("home:a-stalled", "factory", createFirm("west:factory", 10));
+        submitAccepted("home:a-stalled", "stalled", createShared("east:r0", 10));
+        federation.pause("west", DEADLINE + 6_000);
 
-        federation.execute("home", OPERATOR, createCancel(roundIds.get(2)));
-        federation.runUntil(DEADLINE + 60_000);
+        federation.runUntil(DEADLINE + 1_000);
 
-        // Expected failure: round 3 precedes round 4, and should have the resource that they share.
+        assertThat(roundIds).allMatch(id -> getRound(id).getStatus() == ROUND_STATUS_FINALIZED);
+        assertThat(getPledge("east:a0").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
+    }
+
+    @Test
+    void finalizesTheEarlierRoundOfAChainAfterACancellation() {
+        List<String> roundIds = cancelThirdRoundOfChain(createRoundTerms(20));
+
+        assertThat(getRound(roundIds.get(3)).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound(roundIds.get(4)).getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+    }
+
+    /** Expected failure: round 3 precedes round 4, and should have the resource that they share. */
+    @Test
+    @Tag("known-issue")
+    void finalizesTheLaterRoundAfterAWrongPredictionIfTheChainCouldReachDecideBy() {
+        List<String> roundIds = cancelThirdRoundOfChain(createRoundTerms(20).setDecideByMillis(DEADLINE + 2_000));
+
         assertThat(getRound(roundIds.get(3)).getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
         assertThat(getRound(roundIds.get(4)).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
     @Test
+    @Tag("known-issue")
     void finalizesTheLaterRoundOfAChainOfAlternatingHomes() {
-        List<String> roundIds = openChain(40, /* alternatesHomes= */ true);
+        List<String> roundIds = openChain(40, /* alternatesHomes= */ true, createRoundTerms(20));
 
         federation.runUntil(DEADLINE + 60_000);
 
@@ -110,15 +126,26 @@ class GrantKnownIssueTest extends Scenario {
         assertThat(statuses).containsSequence(ROUND_STATUS_ABORTED, ROUND_STATUS_ABORTED, ROUND_STATUS_FINALIZED);
     }
 
-    /** Each round needs two resources, and shares one with either neighbor. The priorities follow the indexes. */
-    private List<String> openChain(int roundCount, boolean alternatesHomes) {
+    private List<String> cancelThirdRoundOfChain(RoundTerms.Builder terms) {
+        List<String> roundIds = openChain(7, /* alternatesHomes= */ false, terms);
+        while (federation.getTimeMillis() < DEADLINE + 1_000
+                && !hasRoundEvent(roundIds.getFirst(), RoundEvent::hasDecided)) {
+            federation.runUntil(Math.max(DEADLINE, federation.getTimeMillis() + 1));
+        }
+        federation.execute("home", OPERATOR, createCancel(roundIds.get(2)));
+        federation.runUntil(DEADLINE + 60_000);
+        return roundIds;
+    }
+
+    /** Each round has two resources of 10 kW, and shares one with either neighbor. The priorities follow the indexes. */
+    private List<String> openChain(int roundCount, boolean alternatesHomes, RoundTerms.Builder terms) {
         List<String> roundIds = IntStream.range(0, roundCount)
                 .mapToObj(index -> (alternatesHomes && index % 2 == 1 ? "north:c" : "home:c") + (100 + index))
                 .toList();
         IntStream.rangeClosed(0, roundCount).forEach(index -> putResources(10, "east:r" + index));
         for (int index = 0; index < roundCount; index++) {
             String roundId = roundIds.get(index);
-            openRound(roundId, createRoundTerms(20).setDeadlineMillis(DEADLINE + (alternatesHomes ? index : 0)));
+            openRound(roundId, terms.setDeadlineMillis(DEADLINE + (alternatesHomes ? index : 0)));
             submitPledge(roundId, "a" + index, createShared("east:r" + index, 10));
             submitPledge(roundId, "b" + index, createShared("east:r" + (index + 1), 10));
         }
