@@ -136,7 +136,9 @@ public final class ApiServer implements AutoCloseable {
         Handler<HttpServerRequest> grpc = GrpcRoutes.createHandler(vertx, service, metrics);
         Router http = HttpRoutes.createRouter(vertx, service, metrics);
         return request -> {
-            StreamLimit.recordRequest(request);
+            if (!StreamLimit.admitRequest(request)) {
+                return;
+            }
             String contentType = request.getHeader(HttpHeaders.CONTENT_TYPE);
             if (contentType != null && contentType.startsWith("application/grpc")) {
                 grpc.handle(request);

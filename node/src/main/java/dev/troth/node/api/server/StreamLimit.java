@@ -3,6 +3,7 @@ package dev.troth.node.api.server;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AttributeKey;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class StreamLimit extends Http2ConnectionAdapter {
     static final int PLEDGE_STREAM_COUNT = 1_024;
     static final int MAX_STREAM_COUNT = 10_000;
+
+    /**
+     * Netty's limit until the client acknowledges the first settings, which replace it. Netty forgets a stream that it refuses, and
+     * closes the connection when that stream's data arrives, so {@link #admitRequest} refuses those instead.
+     */
+    private static final int UNACKNOWLEDGED_STREAM_COUNT = 2 * MAX_STREAM_COUNT;
 
     /** The granularity of the limit, half of the smallest share, and the open pledges that make a connection busy. */
     private static final int STEP_STREAM_COUNT = 128;
@@ -71,14 +78,27 @@ final class StreamLimit extends Http2ConnectionAdapter {
         var streamLimit = new StreamLimit(context, handler, busyConnections);
         context.channel().attr(KEY).set(streamLimit);
         handler.connection().addListener(streamLimit);
+        handler.connection().remote().maxActiveStreams(UNACKNOWLEDGED_STREAM_COUNT);
     }
 
-    static void recordRequest(HttpServerRequest request) {
+    /** Returns false, after refusing the stream, if its client has exceeded a limit that it could not know yet. */
+    static boolean admitRequest(HttpServerRequest request) {
         StreamLimit streamLimit =
                 ((ConnectionBase) request.connection()).channel().attr(KEY).get();
-        if (streamLimit != null) {
-            streamLimit.addStream((int) request.streamId(), isPledge(request.path()));
+        if (streamLimit == null) {
+            return true;
         }
+        if (streamLimit.isExceededBeforeAcknowledgement()) {
+            var _ = request.response().reset(Http2Error.REFUSED_STREAM.code());
+            return false;
+        }
+        streamLimit.addStream((int) request.streamId(), isPledge(request.path()));
+        return true;
+    }
+
+    private boolean isExceededBeforeAcknowledgement() {
+        return handler.connection().remote().maxActiveStreams() == UNACKNOWLEDGED_STREAM_COUNT
+                && otherStreamIds.size() + pledgeStreamIds.size() >= Math.max(limit, PLEDGE_STREAM_COUNT);
     }
 
     @Override

@@ -6,48 +6,57 @@ import dev.troth.node.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.vertx.core.Vertx;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.HashSet;
 import java.util.HexFormat;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The test passes only while its fault exists. */
-@Tag("known-issue")
-class EarlyStreamKnownIssueTest {
-    /** HPACK for POST, http, the path "/" and the authority "a". */
-    private static final byte[] HEADERS = HexFormat.of().parseHex("838684010161");
+/** A client sends its requests before it has the server's settings. */
+class EarlyStreamTest {
+    /** HPACK for POST, http, the path "/pledges/" and the authority "a". */
+    private static final byte[] HEADERS = HexFormat.of().parseHex("838604092f706c65646765732f010161");
 
-    @Test
-    void closesTheConnectionOfAClientThatExceedsTheStreamLimitBeforeItHasTheSettings() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2_000})
+    void refusesOnlyTheExcessStreams(int excessCount) throws IOException {
         Vertx vertx = Vertx.vertx();
         try {
             int port = vertx.createHttpServer(ApiServer.createOptions(new TlsIdentity("", ""))
                             .setSsl(false)
                             .setUseAlpn(false)
                             .setKeyCertOptions(null))
-                    .requestHandler(_ -> {})
+                    .connectionHandler(connection -> {
+                        ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
+                        StreamLimit.attachTo(context, (Http2ConnectionHandler) context.handler(), new HashSet<>());
+                    })
+                    .requestHandler(StreamLimit::admitRequest)
                     .listen(0, InetAddress.getLoopbackAddress().getHostAddress())
                     .await()
                     .actualPort();
 
-            assertThat(isClosedAfterRequests(port, StreamLimit.PLEDGE_STREAM_COUNT))
-                    .isFalse();
-            assertThat(isClosedAfterRequests(port, StreamLimit.PLEDGE_STREAM_COUNT + 1))
-                    .isTrue();
+            assertThat(listRefusedStreamIds(port, StreamLimit.PLEDGE_STREAM_COUNT + excessCount))
+                    .hasSize(excessCount)
+                    .allMatch(streamId -> streamId > 2 * StreamLimit.PLEDGE_STREAM_COUNT);
         } finally {
             vertx.close().await();
         }
     }
 
-    /** Returns whether a GOAWAY precedes the answer to a PING that follows the requests. */
-    private static boolean isClosedAfterRequests(int port, int requestCount) throws IOException {
+    /** Returns the streams that get REFUSED_STREAM before the answer to a PING that follows the requests. */
+    private static Set<Integer> listRefusedStreamIds(int port, int requestCount) throws IOException {
         ByteBuf frames = Unpooled.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
         addFrame(frames, Http2FrameTypes.SETTINGS, new Http2Flags(), 0, new byte[0]);
         for (int index = 0; index < requestCount; index++) {
@@ -59,13 +68,20 @@ class EarlyStreamKnownIssueTest {
             socket.setSoTimeout(120_000);
             socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
             var input = new DataInputStream(socket.getInputStream());
+            Set<Integer> refusedIds = new HashSet<>();
             while (true) {
                 int lengthAndType = input.readInt();
                 byte type = (byte) lengthAndType;
-                if (type == Http2FrameTypes.GO_AWAY || type == Http2FrameTypes.PING) {
-                    return type == Http2FrameTypes.GO_AWAY;
+                input.skipNBytes(1);
+                int streamId = input.readInt();
+                ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> Byte.SIZE));
+                assertThat(type).isNotEqualTo(Http2FrameTypes.GO_AWAY);
+                if (type == Http2FrameTypes.PING) {
+                    return refusedIds;
                 }
-                input.skipNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH - Integer.BYTES + (lengthAndType >>> Byte.SIZE));
+                if (type == Http2FrameTypes.RST_STREAM && payload.readInt() == Http2Error.REFUSED_STREAM.code()) {
+                    refusedIds.add(streamId);
+                }
             }
         }
     }
