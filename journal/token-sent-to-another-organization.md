@@ -22,3 +22,10 @@ That includes the `replica bootstrap` step of the deployment page, which now set
 
 **Tests.** `ControlRoomCommandTest.sendsNoTokenToAnOrganizationThatOnlyAnIdNames` failed for each of its 11 commands without the fix.
 `ConnectionOptionsTest.keepsTheEnvironmentsTokenFromAnotherOrganization` covers the second rule.
+
+## With a cluster directory
+
+A model that reviewed the fix suspected that the exemption kept the fault: `troth show org-01:peak --dir D --token-file T` sent a token of org-02 to org-01. It did. `show`, `watch` and `audit export`, whose
+round may be anybody's, now need the issuer of a token that the user passes. The rule for the environment's token applies there too, and `troth cluster` offers `TROTH_TOKEN` only to `TROTH_ORGANIZATION`, if that is set.
+The other commands keep the default, because their id must be the user's own, the manual's first example relies on it, and the directory's reader has every key anyway.
+`ControlRoomCommandTest.sendsNoTokenToTheHomeOfARoundInAClusterDirectory` shows it. The cost is one more option for those three commands.

@@ -73,6 +73,18 @@ class ControlRoomCommandTest {
         assertThat(result.err()).contains("--organization", "issued the token").doesNotContain("UNAUTHENTICATED");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"show org-01:peak", "watch org-01:peak", "audit export org-01:peak --output unwritten.bundle"})
+    void sendsNoTokenToTheHomeOfARoundInAClusterDirectory(String command) {
+        Path tokenFile = cluster.getOrganization("org-02").directory().path().resolve("admin.token");
+
+        Result result = commands.run(command + " --token-file " + tokenFile);
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(result.err()).contains("--organization", "issued the token").doesNotContain("UNAUTHENTICATED");
+    }
+
     @Test
     void readsAnotherHomesRoundAtTheTokensOrganization() {
         commands.succeed("open org-01:foreign --target 1MW --deadline +10m --window +1h/1h");

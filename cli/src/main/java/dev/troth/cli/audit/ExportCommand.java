@@ -102,6 +102,7 @@ final class ExportCommand extends VerifyingCommand {
     }
 
     private ByteString fetchFromHome(String roundId, String homeId) {
+        connection.requireIssuerOfOwnToken();
         try (TrothClient client = connection.connect(homeId)) {
             return TrothClient.await(client.exportRound(
                     ExportRoundRequest.newBuilder().setRoundId(roundId).build()));

@@ -1,5 +1,6 @@
 package dev.troth.cli.common;
 
+import static dev.troth.node.deployment.ClusterMonitor.ORGANIZATION_VARIABLE;
 import static dev.troth.node.deployment.ClusterMonitor.TOKEN_VARIABLE;
 
 import dev.troth.client.TrothClient;
@@ -28,8 +29,6 @@ public final class ConnectionOptions extends FederationOptions {
     private static final Duration MAX_FAILOVER_TIMEOUT = Duration.ofSeconds(3);
     /** Each process starts at the first URL, so a failover must fit well within --timeout. */
     private static final int FAILOVER_TIMEOUT_DIVISOR = 4;
-
-    private static final String ORGANIZATION_VARIABLE = "TROTH_ORGANIZATION";
 
     @Option(
             names = "--organization",
@@ -129,7 +128,17 @@ public final class ConnectionOptions extends FederationOptions {
         return federation.getOrganizations(ids.indexOf(id));
     }
 
-    /** Whoever can read a cluster directory has the keys of all its organizations, so its tokens need no issuer. */
+    /**
+     * Call it if the command's id is a round that any member may read, and so does not show whose token the user has. The admin tokens of
+     * a cluster directory need no issuer.
+     */
+    public void requireIssuerOfOwnToken() {
+        if (tokenFile != null || System.getenv(TOKEN_VARIABLE) != null) {
+            requireNamedIssuer(organizationId, null);
+        }
+    }
+
+    /** With a cluster directory, an id that must be the user's own names the token's issuer too. */
     public String readToken(String resolvedOrganizationId) {
         Cluster cluster = openCluster();
         String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
@@ -138,7 +147,7 @@ public final class ConnectionOptions extends FederationOptions {
                 throw InputErrors.create(
                         (tokenFile != null ? "--token-file=" + tokenFile : TOKEN_VARIABLE) + " is empty");
             }
-            if (cluster == null) {
+            if (cluster == null || organizationId != null) {
                 requireNamedIssuer(organizationId, tokenFile == null ? System.getenv(ORGANIZATION_VARIABLE) : null);
             }
             return token.strip();

@@ -14,6 +14,11 @@ public final class ShowCommand extends RoundCommand {
     boolean stale;
 
     @Override
+    protected boolean allowsForeignSubject() {
+        return true;
+    }
+
+    @Override
     protected int execute(TrothClient client) {
         return printRound(await(client.getRoundWithAllPledges(GetRoundRequest.newBuilder()
                 .setRoundId(resolveId(round))

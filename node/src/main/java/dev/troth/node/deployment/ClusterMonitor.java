@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 /** Reads the status of a cluster's replicas, and waits for them to become ready. */
 public final class ClusterMonitor implements AutoCloseable {
     public static final String TOKEN_VARIABLE = "TROTH_TOKEN";
+    public static final String ORGANIZATION_VARIABLE = "TROTH_ORGANIZATION";
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
@@ -48,7 +49,11 @@ public final class ClusterMonitor implements AutoCloseable {
     private List<String> listTokens(ClusterReplica replica) {
         String adminToken = cluster.getOrganization(replica.getOrganizationId()).adminToken();
         String variable = System.getenv(TOKEN_VARIABLE);
-        return variable == null || variable.isBlank() ? List.of(adminToken) : List.of(adminToken, variable.strip());
+        String issuerId = System.getenv(ORGANIZATION_VARIABLE);
+        boolean isForeign = issuerId != null && !issuerId.isEmpty() && !issuerId.equals(replica.getOrganizationId());
+        return variable == null || variable.isBlank() || isForeign
+                ? List.of(adminToken)
+                : List.of(adminToken, variable.strip());
     }
 
     /** Waits until the replicas, which may run on any host, are ready. */
