@@ -32,9 +32,9 @@ That was not benchmarked.
 later block, even beside terabytes of free space. They then continued while the volume had 4 GiB free, and below that the oldest were deleted,
 which again left the fault.
 
-No copy is deleted for space now. Below 4 GiB the replica warns once a minute, and a full disk halts it, as it always has. Refusing writes below 4 GiB was
-rejected (reasoning): it stops the organization earlier, and the removal of the dead member is itself a write. The cost is that a disk fills up to twice as fast
-while a member is down, to its end. `SpareBlockCopierTest.keepsAndAddsCopiesOfMissedBlocksHoweverLittleSpaceIsFree` fails without this.
+Next, no copy was deleted for space. Below 4 GiB the replica warned once a minute, and a full disk halted it. Refusing writes below 4 GiB was
+rejected (reasoning): it stops the organization earlier, and the removal of the dead member is itself a write. A disk then filled up to twice as fast
+while a member was down, so the copies are now [bounded by the free space](spare-copies-fill-the-disk.md).
 
 **What remains.** If the archive directory and the copies are lost together, two of three disks have lost a block that the
 third never had. No design that serves with a bare majority survives the loss of both disks.

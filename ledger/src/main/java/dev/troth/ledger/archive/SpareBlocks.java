@@ -5,7 +5,6 @@ import dev.troth.ledger.disk.DiskFile;
 import dev.troth.proto.ArchivedBlock;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -114,6 +113,16 @@ public final class SpareBlocks {
         return disk.getUsableBytes();
     }
 
+    /** Returns the heights that the oldest file can hold, or null if there is no file. */
+    public @Nullable HeightRange findOldestRange() {
+        if (fileSizes.isEmpty()) {
+            return null;
+        }
+        long firstHeight = fileSizes.firstKey();
+        Long nextHeight = fileSizes.higherKey(firstHeight);
+        return new HeightRange(firstHeight, nextHeight == null ? Math.max(firstHeight, lastHeight) : nextHeight - 1);
+    }
+
     /** Requires that a file exists. */
     private void discardOldestFile() {
         disk.delete(getSegment(fileSizes.firstKey()).getLogName());
@@ -125,12 +134,9 @@ public final class SpareBlocks {
 
     /** Deletes the files that hold no block above {@code height}. */
     public void discardUntil(long height) {
-        while (!fileSizes.isEmpty()) {
-            long firstHeight = fileSizes.firstKey();
-            Map.Entry<Long, Long> next = fileSizes.higherEntry(firstHeight);
-            if ((next == null ? Math.max(firstHeight, lastHeight) : next.getKey() - 1) > height) {
-                return;
-            }
+        for (HeightRange oldest = findOldestRange();
+                oldest != null && oldest.lastHeight() <= height;
+                oldest = findOldestRange()) {
             discardOldestFile();
         }
     }

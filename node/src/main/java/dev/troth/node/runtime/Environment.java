@@ -65,6 +65,11 @@ public interface Environment {
 
     StateStore openStateStore();
 
+    /** Returns the free space of the state store's volume. */
+    default long getUsableStateBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns null if the state store has no files. */
     default @Nullable StateFiles getStateFiles() {
         return null;

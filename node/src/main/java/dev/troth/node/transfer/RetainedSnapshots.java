@@ -23,12 +23,15 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Snapshots of this replica's last checkpoints, and of those that another replica still reads. A checkpoint's digest is
  * certified only with the next checkpoint, by which time the store has moved on. Thread-safe.
  */
 final class RetainedSnapshots {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshots.class);
     private static final int MIN_SNAPSHOT_COUNT = 2;
     private static final Duration LEASE = Duration.ofMinutes(1);
 
@@ -202,6 +205,27 @@ final class RetainedSnapshots {
                         closeSnapshot(entry.getKey());
                     }
                 });
+    }
+
+    /**
+     * Closes the oldest durable snapshots until their undo logs take at most half of {@code usableBytes}, which leaves space for the
+     * deletion itself. An undo log holds only outdated values, and its reader begins another transfer.
+     */
+    synchronized void limitUndoLogs(LongSupplier usableBytes) {
+        long totalBytes = 0;
+        for (Map.Entry<Long, Entry> entry :
+                streamNewestFirst().skip(MIN_SNAPSHOT_COUNT).toList()) {
+            if (entry.getValue().isDurable) {
+                totalBytes += new UndoLog(store, entry.getKey()).getSizeBytes();
+                if (totalBytes > usableBytes.getAsLong() / 2) {
+                    LOGGER.warn(
+                            "Deleting an undo log that exceeds half of the free space: height={} replicas={}",
+                            entry.getKey(),
+                            entry.getValue().readerIds);
+                    closeSnapshot(entry.getKey());
+                }
+            }
+        }
     }
 
     synchronized void closeAllSnapshots() {

@@ -133,6 +133,7 @@ public final class StateTransfer {
         store.write(batch);
         snapshots.retainSnapshot(height);
         snapshots.closeExpiredSnapshots(this::mayBeCopying);
+        snapshots.limitUndoLogs(environment::getUsableStateBytes);
     }
 
     /**

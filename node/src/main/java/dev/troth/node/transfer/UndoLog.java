@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * after a restart. Packs need only their count.
  *
  * <pre>
- * 0x7E, 0, height         the pack count; exists while the log is complete
+ * 0x7E, 0, height         the pack count and, except from release 0.4.0, the size; exists while the log is complete
  * 0x7E, 1, height, key    empty if the row was absent, or else 1 and its value
  * </pre>
  */
@@ -48,17 +48,35 @@ record UndoLog(StateStore store, long height) {
                 byte[] value = checkpoint.get(key);
                 byte[] encoded = value == null ? new byte[0] : Bytes.concat(new byte[] {1}, value);
                 batch.add(new EncodedRow(getRowKey(key), encoded));
-                batchBytes += encoded.length;
+                batchBytes += batch.getLast().key().length + encoded.length;
             }
             if (batchBytes >= MAX_BATCH_BYTES) {
-                store.write(batch);
+                writeBatch(batch, batchBytes);
                 batch = new ArrayList<>();
                 batchBytes = 0;
             }
         }
         if (!batch.isEmpty()) {
-            store.write(batch);
+            writeBatch(batch, batchBytes);
         }
+    }
+
+    /** Returns the bytes of the keys and values that were saved after {@link #markComplete}. */
+    long getSizeBytes() {
+        byte[] header = store.get(getHeaderKey());
+        return header == null || header.length == Long.BYTES
+                ? 0
+                : Longs.fromByteArray(removePrefix(header, Long.BYTES));
+    }
+
+    private void writeBatch(List<EncodedRow> batch, long batchBytes) {
+        byte[] header = store.get(getHeaderKey());
+        if (header != null) {
+            batch.add(new EncodedRow(
+                    getHeaderKey(),
+                    Bytes.concat(Arrays.copyOf(header, Long.BYTES), Longs.toByteArray(getSizeBytes() + batchBytes))));
+        }
+        store.write(batch);
     }
 
     /** Requires that every deferred row that has changed since {@code height} is saved. */

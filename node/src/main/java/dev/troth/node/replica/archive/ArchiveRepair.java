@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,30 @@ public final class ArchiveRepair {
                 transfers.rejectResponse(TransferPurpose.TRANSFER_PURPOSE_REPAIR);
             }
         });
+    }
+
+    /**
+     * Reads {@code range} from the device, after which {@link #findDamagedRange} knows its damage. Returns null if the archive does not
+     * have all of it yet. Thread-safe.
+     */
+    @Nullable
+    CompletableFuture<Void> verifyRange(HeightRange range) {
+        if (archive.getSyncedHeight() < range.lastHeight()) {
+            return null;
+        }
+        var result = new CompletableFuture<Void>();
+        executor.execute(() -> continueVerification(range, result));
+        return result;
+    }
+
+    private void continueVerification(HeightRange range, CompletableFuture<Void> result) {
+        long verifiedHeight = archive.verifyBlocks(range, VERIFICATION_STEP_BYTES);
+        if (verifiedHeight >= range.lastHeight()) {
+            result.complete(null);
+        } else if (!result.isCancelled()) {
+            executor.execute(
+                    () -> continueVerification(new HeightRange(verifiedHeight + 1, range.lastHeight()), result));
+        }
     }
 
     /** Reads copies of damaged blocks on the calling thread, unless its previous ones still wait to be written. */

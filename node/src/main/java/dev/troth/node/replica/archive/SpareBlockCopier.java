@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a second local copy of the blocks that a member has missed, until it has them. Such a block is on a bare majority,
  * where one lost disk and one damaged record would otherwise destroy it. The Raft log keeps each block until it is copied
- * or needs no copy. Runs on its own executor.
+ * or needs no copy. The copies never exceed the free space, so they do not bring forward the halt for a full disk. Runs on
+ * its own executor.
  */
 public final class SpareBlockCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpareBlockCopier.class);
@@ -37,7 +39,7 @@ public final class SpareBlockCopier {
     private static final int MAX_STEP_BLOCK_COUNT = 1024;
     private static final long MAX_STEP_BYTES = 4 << 20;
 
-    /** Below this, a warning precedes the halt for a full disk. A copy is never deleted to free space. */
+    /** Below this, a warning precedes the halt for a full disk. */
     private static final long LOW_SPACE_BYTES = 4L << 30;
 
     /** The warning also comes once the copies exceed the free space divided by this, which leaves time on a disk of any size. */
@@ -46,6 +48,8 @@ public final class SpareBlockCopier {
     private static final int WARNING_INTERVAL_TICK_COUNT = 240;
 
     private record Sample(long certifiedHeight, long minMemberHeight) {}
+
+    private record Verification(HeightRange range, CompletableFuture<Void> result) {}
 
     private final Supplier<Disk> diskOpener;
     private final LongSupplier certifiedHeight;
@@ -57,6 +61,7 @@ public final class SpareBlockCopier {
     private final Deque<Sample> samples = new ArrayDeque<>();
 
     private SpareBlocks spares;
+    private @Nullable Verification verification;
     private boolean directoryMissing;
     private long tickCount;
     private volatile long sizeBytes;
@@ -155,7 +160,12 @@ public final class SpareBlockCopier {
             spares.discardUntil(
                     samples.stream().mapToLong(Sample::minMemberHeight).reduce(oldest.minMemberHeight(), Math::min));
         }
-        copyBlocks((areAllComplete ? oldest : latest).certifiedHeight());
+        if (spares.getSizeBytes() + MAX_STEP_BYTES > spares.getUsableBytes()) {
+            discardOldestCopies();
+        } else {
+            cancelVerification();
+            copyBlocks((areAllComplete ? oldest : latest).certifiedHeight());
+        }
         log.setRetainedHeight(coveredHeight + 1);
         sizeBytes = spares.getSizeBytes();
         if (tickCount++ % WARNING_INTERVAL_TICK_COUNT == 0 && sizeBytes > 0) {
@@ -172,6 +182,35 @@ public final class SpareBlockCopier {
             return 0;
         }
         return member.hasArchivedHeight() ? member.getArchivedHeight() : member.getCertifiedHeight();
+    }
+
+    /** Deletes the oldest file once the device has returned each of its blocks from the archive, so it is never the only intact copy. */
+    private void discardOldestCopies() {
+        HeightRange range = spares.findOldestRange();
+        if (verification == null || !verification.range().equals(range)) {
+            cancelVerification();
+            CompletableFuture<Void> result = range == null ? null : repair.verifyRange(range);
+            if (range != null && result != null) {
+                verification = new Verification(range, result);
+            }
+        } else if (verification.result().isDone()) {
+            HeightRange verified = verification.range();
+            HeightRange damaged = repair.findDamagedRange(verified.firstHeight());
+            if (damaged == null || damaged.firstHeight() > verified.lastHeight()) {
+                spares.discardUntil(verified.lastHeight());
+                LOGGER.warn(
+                        "Deleted copies of blocks that a member lacks, because they exceed the free space: first_height={} last_height={}",
+                        verified.firstHeight(),
+                        verified.lastHeight());
+            }
+        }
+    }
+
+    private void cancelVerification() {
+        if (verification != null) {
+            verification.result().cancel(/* mayInterruptIfRunning= */ false);
+            verification = null;
+        }
     }
 
     private void warnOfLowSpace(List<MemberStatus> members) {

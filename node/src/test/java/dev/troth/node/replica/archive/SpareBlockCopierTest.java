@@ -22,12 +22,13 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ class SpareBlockCopierTest {
     private static final MemberStatus SILENT_MEMBER =
             MemberStatus.newBuilder().setCertifiedHeight(1).build();
 
+    private final Queue<Runnable> archiveTasks = new ArrayDeque<>();
     private Path spareDirectory;
     private BlockArchive archive;
     private SpareBlockCopier copier;
@@ -58,7 +60,13 @@ class SpareBlockCopierTest {
                 this::openDisk,
                 () -> certifiedHeight,
                 height -> archive.isDamaged(height) ? null : createBlock(height),
-                new ArchiveRepair(archive, Reflection.newProxy(SerialExecutor.class, (_, _, _) -> null), null),
+                new ArchiveRepair(
+                        archive,
+                        Reflection.newProxy(SerialExecutor.class, (_, _, arguments) -> {
+                            archiveTasks.add((Runnable) arguments[0]);
+                            return null;
+                        }),
+                        null),
                 createLog(),
                 () -> List.of(member),
                 () -> true);
@@ -95,8 +103,8 @@ class SpareBlockCopierTest {
 
     /** The silent member lacks every block from height 2. */
     @ParameterizedTest
-    @ValueSource(longs = {100L << 30, 3L << 30, 1 << 20})
-    void keepsAndAddsCopiesOfMissedBlocksHoweverLittleSpaceIsFree(long remainingBytes) throws IOException {
+    @ValueSource(longs = {100L << 30, 3L << 30})
+    void keepsAndAddsCopiesWhileTheyAreSmallerThanTheFreeSpace(long remainingBytes) throws IOException {
         certifiedHeight = 19_999;
         runTicks();
         Path oldestFile = spareDirectory.resolve(openDisk().listFiles().getFirst());
@@ -116,15 +124,49 @@ class SpareBlockCopierTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void copiesForADeadMemberOutgrowTheRemainingSpace() {
+    void addsNoCopiesBeyondTheFreeSpaceAndResumesWhenThereIsMore() {
         usableBytes = 1 << 10;
         certifiedHeight = 1_000;
+        runTicks();
+        assertThat(copier.getSizeBytes()).isZero();
+
+        usableBytes = 1 << 30;
+        runTicks();
+        assertThat(listCopiedHeights()).hasSize(999);
+    }
+
+    @Test
+    void deletesCopiesForSpaceOnlyAfterTheArchiveHasReturnedTheirBlocks() {
+        archiveAndCopyBlocks(5);
+        usableBytes = 1 << 10;
+        runTicks();
+        assertThat(listCopiedHeights()).containsExactly(2L, 3L, 4L, 5L);
+
+        runArchiveTasks();
+        runTicks();
+        assertThat(copier.getSizeBytes()).isZero();
+    }
+
+    @Test
+    void keepsTheOnlyIntactCopyHoweverLittleSpaceIsFree() throws IOException {
+        archiveAndCopyBlocks(5);
+        Path archiveDirectory = spareDirectory.resolveSibling(BlockArchive.DIRECTORY_NAME);
+        Path segment = archiveDirectory.resolve(new LocalDisk(archiveDirectory)
+                .listFiles().stream()
+                        .filter(name -> name.endsWith(".log"))
+                        .findFirst()
+                        .orElseThrow());
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length / 2] ^= 1;
+        Files.write(segment, content);
+        usableBytes = 1 << 10;
 
         runTicks();
+        runArchiveTasks();
+        runTicks();
 
-        // Expected failure: the copies should not take the space without which the replica halts.
-        assertThat(copier.getSizeBytes()).isGreaterThan(usableBytes);
+        assertThat(archive.getDamagedCount()).isPositive();
+        assertThat(listCopiedHeights()).containsExactly(2L, 3L, 4L, 5L);
     }
 
     @Test
@@ -194,6 +236,19 @@ class SpareBlockCopierTest {
                 .setReporting(isReporting)
                 .setIncomplete(isIncomplete)
                 .build();
+    }
+
+    private void archiveAndCopyBlocks(long lastHeight) {
+        certifiedHeight = lastHeight;
+        LongStream.rangeClosed(1, lastHeight).forEach(height -> archive.append(createBlock(height)));
+        archive.sync();
+        runTicks();
+    }
+
+    private void runArchiveTasks() {
+        while (!archiveTasks.isEmpty()) {
+            archiveTasks.remove().run();
+        }
     }
 
     private void runTicks() {
