@@ -106,6 +106,7 @@ unlimited initial window is not honoured for it.
 
 The stampede test admits 3,749 pledges, against 939, and offers in flight survive a smaller heap. The remaining cost: after a heap has shrunk, the home accepts up to the earlier window
 beyond its budget, from each owner that has not yet heard of it. A retryable answer would avoid that, but a pledge would go from `REFUSED` to `ACCEPTED`. It has not run on real processes.
+Rules version 5 [reserves that window too](heap-too-small-for-the-group.md).
 
 ## Behavior in release 0.4.0
 

@@ -48,6 +48,7 @@ Counting any certificate of the CA would also serve an old group that has replac
 **What remains.** A majority of an old epoch can attest it to a client that has seen no later one: members that were removed while down, that run 0.3.0, or whose keys
 are stolen. The client receives the same bytes as before the removals, so [only another root of trust](forgery-with-a-majority-of-keys.md) helps: replace the CA.
 `curl`, Prometheus and the console's browser check only the CA. So do the `troth cluster` commands, whose replicas share a directory with the admin token.
+For those, [a removed replica closes its port](removed-replica-gets-tokens.md).
 
 **Load.** The request takes no token, and costs each member one signature. A replica forwards at most 1,024 in 500 ms. Beyond that it answers with its own
 attestation, and the client combines several. Refusing instead would let an anonymous flood lock every client out.

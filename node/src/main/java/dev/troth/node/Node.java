@@ -25,6 +25,7 @@ import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.node.warmup.Warmup;
 import dev.troth.proto.NodeConfig;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
@@ -111,23 +112,44 @@ public final class Node {
         var warmup = new Warmup(loaded.service()::getFreeHeapBytes);
         loaded.service().setWarmupStatus(warmup::isUnfinished);
         warmup.startWhenServing(loaded.service()::isServing);
-        try (ApiServer _ = ApiServer.start(
-                loaded.service(),
-                loaded.replica().getStageTimer(),
-                List.of(
-                        new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
-                        new DiskMetrics(files.getDataDirectory()),
-                        new HistoryStoreMetrics(
-                                environment.getOffloadSettings(), loaded.replica()::getOffloadedSegmentCount)),
-                identity,
-                config.getApiListenAddress())) {
-            LOGGER.info(
-                    "Started: release={} organization={} replica={} api={}",
-                    Release.VERSION,
-                    config.getOrganizationId(),
-                    config.getReplicaId(),
-                    config.getApiListenAddress());
-            environment.monitorStorage();
+        List<MeterBinder> meters = List.of(
+                new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
+                new DiskMetrics(files.getDataDirectory()),
+                new HistoryStoreMetrics(environment.getOffloadSettings(), loaded.replica()::getOffloadedSegmentCount));
+        serveApiWhileMember(
+                environment,
+                loaded,
+                config,
+                () -> ApiServer.start(
+                        loaded.service(),
+                        loaded.replica().getStageTimer(),
+                        meters,
+                        identity,
+                        config.getApiListenAddress()));
+    }
+
+    /** A client that checks only the CA sends its token to any replica that completes a handshake, so a removed one does not listen. */
+    private static void serveApiWhileMember(
+            ProcessEnvironment environment, LoadedReplica loaded, NodeConfig config, Supplier<ApiServer> serverStarter)
+            throws InterruptedException {
+        Replica replica = loaded.replica();
+        environment.monitorStorage(replica::isAwaitingFirstContact);
+        while (true) {
+            if (replica.isRevoked()) {
+                LOGGER.warn(
+                        "replica={} has been removed from its group, and serves no API unless it is added again",
+                        config.getReplicaId());
+                environment.monitorStorage(replica::isRevoked);
+            }
+            try (ApiServer _ = serverStarter.get()) {
+                LOGGER.info(
+                        "Started: release={} organization={} replica={} api={}",
+                        Release.VERSION,
+                        config.getOrganizationId(),
+                        config.getReplicaId(),
+                        config.getApiListenAddress());
+                environment.monitorStorage(() -> !replica.isRevoked());
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import dev.troth.cli.CommandRunner;
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
+import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.PortRange;
 import dev.troth.node.deployment.TemporaryCluster;
@@ -23,9 +24,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A server with the TLS key of a replaced replica listens at its URL, and answers 404, as release 0.3.0 would. */
@@ -55,6 +56,7 @@ class RemovedReplicaTest {
         ClusterOrganization organization = cluster.getOrganization("org-01");
         String removedUrl = organization.getReplica("replica-1").getUrl();
         replaceFirstReplica(directory);
+        commands.succeed("cluster stop --only org-01:replica-1");
         Vertx vertx = Vertx.vertx();
         try {
             startRecorder(vertx, directory.resolve("replica-1"), URI.create(removedUrl));
@@ -87,25 +89,39 @@ class RemovedReplicaTest {
         }
     }
 
-    /** It passes only while its fault exists. The client trusts the CA alone, as curl, Prometheus and a browser do. */
+    /** The client trusts the CA alone, as curl, Prometheus and a browser do. */
     @Test
-    @Tag("known-issue")
-    void getsTheTokenOfAPlainHttpsClient() throws Exception {
+    void acceptsNoConnectionOfAPlainHttpsClientUntilItIsAddedAgain() throws Exception {
         Path directory = cluster.getDirectory().resolve("org-01");
-        URI removedUrl = URI.create(
-                cluster.getOrganization("org-01").getReplica("replica-1").getUrl());
+        ClusterReplica removed = cluster.getOrganization("org-01").getReplica("replica-1");
+        var request = HttpRequest.newBuilder(URI.create(removed.getUrl()).resolve("/metrics"))
+                .header("Authorization", "Bearer secret")
+                .build();
         replaceFirstReplica(directory);
-        var request = HttpRequest.newBuilder(removedUrl.resolve("/metrics")).header("Authorization", "Bearer secret");
-        Vertx vertx = Vertx.vertx();
         try (HttpClient http = HttpTestClient.connect(cluster, "org-01", 1, HttpClient.Version.HTTP_1_1)
                 .http()) {
-            startRecorder(vertx, directory.resolve("replica-1"), removedUrl);
+            Callable<Boolean> isAnswered = () -> {
+                try {
+                    return http.send(request, HttpResponse.BodyHandlers.discarding())
+                                    .statusCode()
+                            == 401;
+                } catch (IOException _) {
+                    return false;
+                }
+            };
+            waitUntil(() -> !isAnswered.call());
+            assertThat(removed.isRunning()).isTrue();
 
-            http.send(request.build(), HttpResponse.BodyHandlers.discarding());
+            commands.succeed("replica add " + directory.resolve("replica-1") + OPTIONS);
+            waitUntil(isAnswered);
+        }
+    }
 
-            assertThat(authorizations).contains("Bearer secret");
-        } finally {
-            vertx.close().await();
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        long startNanos = System.nanoTime();
+        while (!condition.call()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMinutes(2));
+            Thread.sleep(100);
         }
     }
 
@@ -116,7 +132,6 @@ class RemovedReplicaTest {
         commands.succeed("cluster start --only org-01:replica-4 --no-wait");
         commands.succeed("replica add " + directory.resolve("replica-4") + " --replaces replica-1" + OPTIONS);
         commands.succeed("replica status --wait 2m" + OPTIONS);
-        commands.succeed("cluster stop --only org-01:replica-1");
     }
 
     private void startRecorder(Vertx vertx, Path replicaDirectory, URI url) {

@@ -150,6 +150,11 @@ public final class FlowWindows {
                 - getOfferWindowBytes(windowBytes, peerCount);
     }
 
+    /** As {@link #getReservedBytes}, but includes all of an earlier budget's window. */
+    long getExcessWindowBytes(int peerCount) {
+        return getHonouredWindowBytes(peerCount) - getOfferWindowBytes(state.getReceiveWindowBytes(), peerCount);
+    }
+
     /**
      * Sets what the peer may send, and returns the message that says so, or null if nothing has changed.
      *
@@ -223,7 +228,7 @@ public final class FlowWindows {
         return isReduced;
     }
 
-    private long getHonouredWindowBytes(int peerCount) {
+    long getHonouredWindowBytes(int peerCount) {
         return Math.max(getReceiveOfferWindowBytes(peerCount), state.getPreviousOfferWindowBytes());
     }
 

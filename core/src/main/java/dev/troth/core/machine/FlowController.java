@@ -165,8 +165,16 @@ final class FlowController {
                 : OfferPressure.OFFER_PRESSURE_UNSPECIFIED;
     }
 
+    long sumOfferWindowBytes() {
+        return isEnabled() ? actors.streams.sumOfferWindowBytes(getPeerCount()) : 0;
+    }
+
+    long computeRemainingHeapBytes() {
+        return maxChargedBytes - actors.getChargedBytes() - sumReservedBytes();
+    }
+
     private long updateRemainingHeapBytes() {
-        long remainingBytes = maxChargedBytes - actors.getChargedBytes() - sumReservedBytes();
+        long remainingBytes = computeRemainingHeapBytes();
         actors.rounds.getAdmission().setOfferLimits(remainingBytes, getPeerCount());
         return remainingBytes;
     }
@@ -176,7 +184,9 @@ final class FlowController {
                 || !actors.log.getRules().has(Feature.ELASTIC_OFFER_WINDOW)) {
             return 0;
         }
-        return actors.streams.sumReservedOfferBytes(getPeerCount());
+        return actors.log.getRules().has(Feature.RESERVED_OFFER_WINDOWS)
+                ? actors.streams.sumExcessWindowBytes(getPeerCount())
+                : actors.streams.sumReservedOfferBytes(getPeerCount());
     }
 
     private boolean isEnabled() {

@@ -134,6 +134,8 @@ public final class StateMachine {
                 actors.rounds.getScheduler().listNextTimersMillis(),
                 nextKeySet,
                 actors.getChargedBytes(),
+                flow.sumOfferWindowBytes(),
+                flow.computeRemainingHeapBytes(),
                 input.block.getCheckpoint() ? captureChanges(input.height) : List.of());
     }
 

@@ -128,6 +128,8 @@ public enum Feature {
     OFFER_PRESSURE(4),
     /** A home with free memory extends its windows for offers, and honours a window until its reduction is acknowledged. */
     ELASTIC_OFFER_WINDOW(4),
+    /** A home keeps all of an earlier, larger budget's window free until its reduction is acknowledged. */
+    RESERVED_OFFER_WINDOWS(5),
     /** The last of an organization's memory for pledges is for the subjects that use little. */
     SUBJECT_SHARES(4),
     /** A block's {@code pledge_memory_gib} sets that memory. */
@@ -152,6 +154,9 @@ public enum Feature {
 
     /** The TAKEN votes of one block have a bounded size. Further ones follow in later blocks. */
     BOUNDED_VOTE_BYTES(3),
+
+    /** Early grant requests count as timer work, which bounds their size in one block. */
+    EARLY_REQUEST_WORK(5),
 
     /** A finalized round warns of effects that are not acknowledged, and an owner of a home that does not answer. */
     WARNINGS(4),

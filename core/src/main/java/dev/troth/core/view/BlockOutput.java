@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param roundTimersMillis the first few distinct due times of rounds after {@code timeMillis}, in ascending order
  * @param nextKeySet set if this block ends a key epoch
  * @param chargedBytes the estimated peak memory of the rounds, resources and pledges after this block
+ * @param offerWindowBytes the charges of the offers that peers may have in flight, which this organization must accept
+ * @param remainingBudgetBytes what the charges and the reserved windows leave of the block's {@code max_charged_bytes}
  * @param changedState the changes since the previous checkpoint; empty unless this block is a checkpoint
  */
 public record BlockOutput(
@@ -44,4 +46,11 @@ public record BlockOutput(
         List<Long> roundTimersMillis,
         @Nullable KeySet nextKeySet,
         long chargedBytes,
-        List<RowSource> changedState) {}
+        long offerWindowBytes,
+        long remainingBudgetBytes,
+        List<RowSource> changedState) {
+    /** Returns what the state can be charged if this organization admits nothing more. */
+    public long getMemoryDemandBytes() {
+        return chargedBytes + offerWindowBytes;
+    }
+}

@@ -38,10 +38,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnumSource(names = {"VERSION_3", "VERSION_4", "VERSION_5"})
 class FlowControllerTest extends FlowScenario {
     private final boolean isElastic;
+    private final boolean reservesWindows;
 
     FlowControllerTest(Rules rules) {
         super(rules);
         isElastic = rules.has(Feature.ELASTIC_OFFER_WINDOW);
+        reservesWindows = rules.has(Feature.RESERVED_OFFER_WINDOWS);
     }
 
     @Test
@@ -79,6 +81,28 @@ class FlowControllerTest extends FlowScenario {
         assertThat(getPledge("west:n0").getStatus()).isEqualTo(PLEDGE_STATUS_ACCEPTED);
         assertThat(getPledge("west:n199").getRefusal().getCode())
                 .isEqualTo(shrinksWindow && !isElastic ? ERROR_CODE_ROUND_FULL : ERROR_CODE_UNSPECIFIED);
+    }
+
+    /** Before version 5, the home fills its smaller budget, and then accepts the earlier window beyond it. */
+    @Test
+    void keepsMemoryFreeForTheWindowOfAnEarlierBudget() {
+        federation.getOrganization("home").maxChargedBytes = 8 * BUDGET_BYTES;
+        putResources(1_000_000, "home:plant", "west:plant");
+        openRound("home:first", createRoundTerms(1).setDeadlineMillis(START + HOUR));
+        federation.isolate("west", START + 60_000);
+        PledgeTerms.Builder terms = createLargeTerms("west");
+        countAdmitted("west", AGENT, 200, () -> createSubmit("home:first", createName(), terms));
+        assertThat(federation.executeCommands("home", AGENT, List.of()).offerWindowBytes())
+                .isEqualTo(isElastic ? 2 * BUDGET_BYTES : BUDGET_BYTES / 2);
+        setBudget("home");
+        fillHome("home");
+
+        federation.runUntil(START + 61_000);
+
+        if (isElastic) {
+            assertThat(listAnswerCodes()).containsOnly(ERROR_CODE_UNSPECIFIED);
+        }
+        assertThat(getChargedBytes("home") <= BUDGET_BYTES + WINDOW_BYTES).isEqualTo(reservesWindows);
     }
 
     @Test
@@ -228,6 +252,8 @@ class FlowControllerTest extends FlowScenario {
     private int countConditionalPledgesInWindow(long windowBytes) {
         // Each of the 4 peers gets an equal part of a 16th of the budget.
         federation.getOrganization("home").maxChargedBytes = 4 * 16 * windowBytes;
+        // The home announces its budget before it opens a round, as in its first block.
+        federation.storeCheckpoints();
         putResources(1_000_000, "east:plant");
         openRound("home:peak", createRoundTerms(1));
         PledgeTerms.Builder terms = createFirm("east:plant", 1);

@@ -559,6 +559,7 @@ public final class TrothService {
         heap.setChargedBytes(block.output().chargedBytes()
                 + Math.max(0, tokens.getChargedBytes() - TokenTable.BASE_BYTES)
                 + formerAgents.getChargedBytes());
+        heap.setRemainingGroupBytes(block.output().remainingBudgetBytes());
         memory.setMaxTotalBytes(heap.getApiBytes());
         pledges.onCertified(block);
         effectReads.onCertified(block);

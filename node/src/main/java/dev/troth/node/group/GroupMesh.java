@@ -39,6 +39,10 @@ public final class GroupMesh implements GroupLinks {
     static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupMesh.class);
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
+
+    /** Covers a new process's first TLS handshake on a busy host. */
+    private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(2);
+
     private static final int HEARTBEAT_CODE = 0;
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -59,6 +63,8 @@ public final class GroupMesh implements GroupLinks {
     private volatile Consumer<String> disconnectListener = _ -> {};
     private volatile Consumer<String> progressListener = _ -> {};
     private volatile ObjLongConsumer<String> staleRevocationListener = (_, _) -> {};
+    private volatile boolean hasReceivedHeartbeat;
+    private volatile long startNanos;
     private boolean started;
 
     public GroupMesh(Environment environment, String organizationId, String replicaId, KeySet members) {
@@ -72,12 +78,18 @@ public final class GroupMesh implements GroupLinks {
     }
 
     public void start() {
+        startNanos = nanoClock.getAsLong();
         executor.execute(() -> {
             started = true;
             updateLinks();
             executor.repeat(HEARTBEAT_INTERVAL, () -> outboundLinks.values().forEach(OutboundLink::sendHeartbeat));
             executor.repeat(PROGRESS_INTERVAL, this::reportProgress);
         });
+    }
+
+    /** Returns true from {@link #start} until another replica's member list has arrived, but for a short time at most. */
+    public boolean isAwaitingFirstContact() {
+        return !hasReceivedHeartbeat && nanoClock.getAsLong() - startNanos < FIRST_CONTACT_TIMEOUT.toNanos();
     }
 
     /** Reports a certified key set. One of an earlier epoch only supplies the addresses of former members. */
@@ -283,6 +295,7 @@ public final class GroupMesh implements GroupLinks {
         if (!previous.equals(memberDirectory.updateAndGet(current -> current.merge(heartbeat)))) {
             updateLinks();
         }
+        hasReceivedHeartbeat = true;
         for (MemberEpochs member : heartbeat.getMemberEpochsList()) {
             if (member.getId().equals(replicaId) && MemberDirectory.isRevoked(member) && isMember(replicaId)) {
                 staleRevocationListener.accept(senderId, heartbeat.getKeySet().getEpoch());

@@ -1,8 +1,8 @@
 package dev.troth.node.peer;
 
 import dev.troth.ledger.key.KeySets;
-import dev.troth.node.runtime.Release;
 import dev.troth.proto.GroupReport;
+import dev.troth.proto.GroupReportOrBuilder;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Member;
 import dev.troth.proto.MemberStatus;
@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this replica is current enough to serve streams. A follower that is cut off from its own group still
@@ -28,12 +27,7 @@ final class GroupMonitor {
 
     private static final int SURVEY_EXPIRY_TICKS = 5;
 
-    private record Report(
-            long tick,
-            long certifiedHeight,
-            String release,
-            boolean isIncomplete,
-            @Nullable Long archivedHeight) {}
+    private record Report(long tick, MemberStatus status) {}
 
     private final PeerContext context;
     private final Map<String, Report> lastReports = new HashMap<>();
@@ -56,14 +50,7 @@ final class GroupMonitor {
     }
 
     void onReport(String replicaId, GroupReport report) {
-        lastReports.put(
-                replicaId,
-                new Report(
-                        tickCount,
-                        report.getCertifiedHeight(),
-                        report.getRelease(),
-                        report.getIncomplete(),
-                        report.hasArchivedHeight() ? report.getArchivedHeight() : null));
+        recordReport(replicaId, report);
         groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
         if (report.getSurveyingPeers()) {
             onSurveying();
@@ -75,21 +62,18 @@ final class GroupMonitor {
         surveyEndTick = tickCount + SURVEY_EXPIRY_TICKS;
     }
 
-    /** @param isIncomplete whether this replica may lack a part of the state or a block */
-    void onTick(boolean isIncomplete, long archivedHeight) {
+    void onTick(GroupReportOrBuilder ownReport) {
         tickCount++;
         groupHeights.addLast(groupHeight);
         long requiredHeight =
                 groupHeights.size() > MAX_LAG_TICKS ? groupHeights.removeFirst() : groupHeights.getFirst();
         KeySet keySet = context.getKeySet();
-        lastReports.put(
-                context.getReplicaId(),
-                new Report(tickCount, context.getHeight(), Release.VERSION, isIncomplete, archivedHeight));
+        recordReport(context.getReplicaId(), ownReport);
         memberStatuses =
                 keySet.getMembersList().stream().map(this::describeMember).toList();
         maxReportedHeight = lastReports.values().stream()
                 .filter(report -> tickCount - report.tick() <= MAX_REPORT_AGE_TICKS)
-                .mapToLong(Report::certifiedHeight)
+                .mapToLong(report -> report.status().getCertifiedHeight())
                 .max()
                 .orElse(0);
         long heardCount =
@@ -122,18 +106,26 @@ final class GroupMonitor {
         return maxReportedHeight;
     }
 
-    private MemberStatus describeMember(Member member) {
-        MemberStatus.Builder status = MemberStatus.newBuilder().setReplicaId(member.getId());
-        Report report = lastReports.get(member.getId());
-        if (report != null) {
-            status.setReporting(tickCount - report.tick() <= MAX_SILENT_TICKS)
-                    .setRelease(report.release())
-                    .setIncomplete(report.isIncomplete())
-                    .setCertifiedHeight(report.certifiedHeight());
-            if (report.archivedHeight() != null) {
-                status.setArchivedHeight(report.archivedHeight());
-            }
+    private void recordReport(String replicaId, GroupReportOrBuilder report) {
+        MemberStatus.Builder status = MemberStatus.newBuilder()
+                .setRelease(report.getRelease())
+                .setIncomplete(report.getIncomplete())
+                .setCertifiedHeight(report.getCertifiedHeight())
+                .setMemoryDemandBytes(report.getMemoryDemandBytes());
+        if (report.hasArchivedHeight()) {
+            status.setArchivedHeight(report.getArchivedHeight());
         }
-        return status.build();
+        if (report.hasHeapBytes()) {
+            status.setHeapBytes(report.getHeapBytes());
+        }
+        lastReports.put(replicaId, new Report(tickCount, status.build()));
+    }
+
+    private MemberStatus describeMember(Member member) {
+        Report report = lastReports.get(member.getId());
+        MemberStatus.Builder status = report == null
+                ? MemberStatus.newBuilder()
+                : report.status().toBuilder().setReporting(tickCount - report.tick() <= MAX_SILENT_TICKS);
+        return status.setReplicaId(member.getId()).build();
     }
 }

@@ -78,6 +78,9 @@ public final class PeerStreams implements Projection {
     /** On the monotonic clock, by sender. Confined to the sending executor. */
     private final Map<String, Long> lastFlushNanos = new HashMap<>();
 
+    private final long heapBytes;
+
+    private volatile long memoryDemandBytes;
     private volatile boolean hasCompleteCopy;
     private int sparePeerIndex;
     private long tickCount;
@@ -95,6 +98,7 @@ public final class PeerStreams implements Projection {
         this.links = links;
         this.history = history;
         this.store = store;
+        heapBytes = environment.getMaxHeapBytes();
         context = new PeerContext(environment, organizationId, replicaId, federation);
         sendExecutor = environment.createExecutor("peer-send");
         receiveExecutor = environment.createExecutor("peer-receive");
@@ -292,6 +296,7 @@ public final class PeerStreams implements Projection {
         ChainState state = block.sealed().getChainState();
         StreamHeads heads = block.sealed().getStreamHeads();
         Certificate certificate = block.certificate();
+        memoryDemandBytes = block.output().getMemoryDemandBytes();
         rollbackDetector.onCertified(state, certificate);
         context.getRetirements().applyEvents(block.output().events());
         context.setChainState(state);
@@ -358,7 +363,7 @@ public final class PeerStreams implements Projection {
             group.onSurveying();
         }
         broadcastReport(report);
-        group.onTick(!hasCompleteCopy, history.getDurableHeight());
+        group.onTick(report);
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
@@ -403,9 +408,12 @@ public final class PeerStreams implements Projection {
         return current != null;
     }
 
+    /** Adds this replica's own state to {@code report}, and sends it. */
     private void broadcastReport(GroupReport.Builder report) {
         report.setCertifiedHeight(context.getHeight())
                 .setRelease(Release.VERSION)
+                .setHeapBytes(heapBytes)
+                .setMemoryDemandBytes(memoryDemandBytes)
                 .setArchivedHeight(history.getDurableHeight())
                 .setLeaderless(!context.getReception().confirmsLeader())
                 .setIncomplete(!hasCompleteCopy);

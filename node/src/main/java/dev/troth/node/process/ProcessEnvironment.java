@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     public static final String LOCK_FILE = "lock";
 
+    private static final String STATE_DIRECTORY = "state";
     private static final String SCRATCH_DIRECTORY = "scratch-state";
 
     /** A killed process holds its lock until the kernel has freed its memory. */
@@ -163,9 +165,14 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     public synchronized RocksStateStore openStateStore() {
         if (stateStore == null) {
             deleteScratchDirectory();
-            stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve("state")));
+            stateStore = new RocksStateStore(createDirectory(dataDirectory.resolve(STATE_DIRECTORY)));
         }
         return stateStore;
+    }
+
+    @Override
+    public long getUsableStateBytes() {
+        return dataDirectory.resolve(STATE_DIRECTORY).toFile().getUsableSpace();
     }
 
     @Override
@@ -217,11 +224,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     /**
-     * Blocks until the process ends, and halts it on a storage fault that makes no task throw. Writes to the open files of a
+     * Blocks while {@code condition} holds, and halts the process on a storage fault that makes no task throw. Writes to the open files of a
      * deleted directory succeed, so the replica would count toward a majority with data that no restart can find.
      */
-    public void monitorStorage() throws InterruptedException {
-        while (true) {
+    public void monitorStorage(BooleanSupplier condition) throws InterruptedException {
+        while (condition.getAsBoolean()) {
             Thread.sleep(POLL_INTERVAL);
             RuntimeException corruption = openStateStore().getCorruption();
             if (corruption != null) {

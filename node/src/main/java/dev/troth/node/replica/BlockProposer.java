@@ -74,9 +74,9 @@ final class BlockProposer {
     private final StageTimer timer;
     private final BackgroundSolver solver;
     private final DownlinkMonitor downlink;
-    private final HeapBudget heap;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
+    private volatile long budgetBytes;
     /** The height of the archive or the checkpoint at start. An election may precede the execution of that height. */
     private final long initialHeight;
 
@@ -124,6 +124,7 @@ final class BlockProposer {
         long proposedHeight;
         long proposedTimeMillis;
         long proposedNanos;
+        long proposedBudgetBytes;
 
         /** Null until this term has a block. */
         @Nullable
@@ -170,7 +171,7 @@ final class BlockProposer {
         this.memorySetting = memorySetting;
         this.timer = timer;
         this.solver = solver;
-        this.heap = new HeapBudget(environment.getMaxHeapBytes());
+        this.budgetBytes = new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes();
         this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(
@@ -242,6 +243,11 @@ final class BlockProposer {
         if (nextTimerMillis != previousTimerMillis || hasTimerBacklog) {
             wakeIfLeading();
         }
+    }
+
+    /** Sets the heap from which the next blocks take their budget. A change causes a block. Thread-safe. */
+    void setGroupHeapBytes(long heapBytes) {
+        budgetBytes = new HeapBudget(heapBytes).getMaxChargedBytes();
     }
 
     /** Called on the publish executor. */
@@ -373,8 +379,9 @@ final class BlockProposer {
 
     /** Returns the time until the next block, as far as is known now. */
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
-        boolean needsBlock =
-                current.proposedHeight == current.inheritedHeight || selectNextRules(current) != getLastRules(current);
+        boolean needsBlock = current.proposedHeight == current.inheritedHeight
+                || selectNextRules(current) != getLastRules(current)
+                || current.proposedBudgetBytes != budgetBytes;
         long delayNanos = Math.max(
                 needsBlock ? 0 : getTimerDelayNanos(current, timeMillis),
                 current.pacer.getDelayNanos(nowNanos, InputPriority.IMMEDIATE));
@@ -435,8 +442,9 @@ final class BlockProposer {
         } else {
             block.setThrottlesTimers(throttlesTimers);
         }
+        current.proposedBudgetBytes = budgetBytes;
         if (rules.has(Feature.FLOW_CONTROL)) {
-            block.setMaxChargedBytes(heap.getMaxChargedBytes());
+            block.setMaxChargedBytes(current.proposedBudgetBytes);
         }
         if (rules.has(Feature.PLEDGE_MEMORY_SETTING)) {
             block.setPledgeMemoryGib(memorySetting.selectGib());

@@ -17,6 +17,7 @@ public final class HeapBudget {
     private final long heapBytes;
     private final long maxChargedBytes;
     private volatile long chargedBytes;
+    private volatile long remainingGroupBytes = Long.MAX_VALUE;
 
     public HeapBudget(long heapBytes) {
         this.heapBytes = heapBytes;
@@ -32,9 +33,14 @@ public final class HeapBudget {
         chargedBytes = bytes;
     }
 
+    /** Sets what is left of the budget that a majority of the replicas can hold. */
+    public void setRemainingGroupBytes(long bytes) {
+        remainingGroupBytes = bytes;
+    }
+
     /** Returns whether commands that add to the state are refused. */
     public boolean isExhausted() {
-        return chargedBytes >= maxChargedBytes;
+        return chargedBytes >= maxChargedBytes || remainingGroupBytes <= 0;
     }
 
     public long getFreeBytes() {
@@ -51,10 +57,13 @@ public final class HeapBudget {
     }
 
     public ApiError createRefusal() {
+        String limit = chargedBytes >= maxChargedBytes
+                ? "the " + (maxChargedBytes >> 20) + " MiB that this replica's heap of " + (heapBytes >> 20)
+                        + " MiB allows"
+                : "what the heaps of a majority of the replicas allow, beside the pledges that may be in flight";
         return ApiErrors.create(
                 ErrorCode.ERROR_CODE_OVERLOADED,
-                "rounds, resources and pledges have reached the " + (maxChargedBytes >> 20)
-                        + " MiB that this replica's heap of " + (heapBytes >> 20)
-                        + " MiB allows; retry after rounds have settled, or give the replicas a larger heap");
+                "rounds, resources and pledges have reached " + limit
+                        + "; retry after rounds have settled, or give the replicas a larger heap");
     }
 }

@@ -46,20 +46,29 @@ public final class HeapRequirement implements Projection {
     /** Call it before the state is loaded. Throws {@link IllegalArgumentException} if the heap cannot hold that state. */
     public void checkHeap() {
         if (heapBytes < recordedBytes) {
-            throw new IllegalArgumentException("the stored rounds, resources and pledges need a heap of at least "
-                    + (recordedBytes >> 20) + " MiB, but this replica has " + (heapBytes >> 20)
-                    + " MiB; raise -Xmx (--heap) to that of the other replicas");
+            throw new IllegalArgumentException(describeShortage("stored", recordedBytes, heapBytes));
         }
+    }
+
+    /** Returns the heap for {@code demandBytes} of charges, which a heap of {@code sufficientHeapBytes} is known to hold. */
+    static long computeRequiredBytes(long demandBytes, long sufficientHeapBytes) {
+        long requiredBytes = demandBytes < STEP_BYTES ? 0 : HeapBudget.computeHeapBytes(demandBytes);
+        return Math.min(sufficientHeapBytes, requiredBytes) / STEP_BYTES * STEP_BYTES;
+    }
+
+    static String describeShortage(String stateName, long requiredBytes, long heapBytes) {
+        return "the " + stateName + " rounds, resources and pledges, with those that other organizations may have sent,"
+                + " need a heap of at least " + (requiredBytes >> 20) + " MiB, but this replica has "
+                + (heapBytes >> 20) + " MiB; raise -Xmx (--heap) to that of the other replicas";
     }
 
     @Override
     public void onCertified(CertifiedBlock block) {
-        recordCharge(block.output().chargedBytes());
+        recordCharge(block.output().getMemoryDemandBytes());
     }
 
-    void recordCharge(long chargedBytes) {
-        long requiredBytes = chargedBytes < STEP_BYTES ? 0 : HeapBudget.computeHeapBytes(chargedBytes);
-        lastBlockBytes = Math.min(heapBytes, requiredBytes) / STEP_BYTES * STEP_BYTES;
+    void recordCharge(long demandBytes) {
+        lastBlockBytes = computeRequiredBytes(demandBytes, heapBytes);
         peakBytes = Math.max(peakBytes, lastBlockBytes);
         updateRecord(Math.max(recordedBytes, peakBytes));
     }

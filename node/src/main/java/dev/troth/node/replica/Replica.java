@@ -472,6 +472,16 @@ public final class Replica implements ReplicaService {
         return membership.proveMembership(request);
     }
 
+    /** Returns whether the group is known to have removed this replica, and to need it no more. Thread-safe. */
+    public boolean isRevoked() {
+        return links.getMemberDirectory().isRevoked(config.replicaId());
+    }
+
+    /** Returns whether this replica has just started, and may be about to hear of its removal. Thread-safe. */
+    public boolean isAwaitingFirstContact() {
+        return links.isAwaitingFirstContact();
+    }
+
     @Override
     public List<String> getFormerMemberIds() {
         return links.getMemberDirectory().getFormerIds();
@@ -625,6 +635,9 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTick() {
+        var groupHeap = new GroupHeap(environment.getMaxHeapBytes(), peers.getMemberStatuses());
+        groupHeap.checkOwnHeap();
+        proposer.setGroupHeapBytes(groupHeap.getMajorityHeapBytes());
         overdueEffects.onTick();
         router.expireRequests(links.getMaxRoundTrip(links.getConnectedReplicaIds()));
         waiters.expireWaiters();

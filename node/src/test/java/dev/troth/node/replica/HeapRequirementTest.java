@@ -7,7 +7,6 @@ import dev.troth.ledger.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,13 +67,6 @@ class HeapRequirementTest {
         Files.writeString(directory.resolve("required"), "corrupt");
 
         assertStarts(1_024);
-    }
-
-    /** Passes while the fault exists: a replica neither asks its group for the charges, nor stops when they exceed its heap. */
-    @Test
-    @Tag("known-issue")
-    void admitsAnEmptyReplicaWhoseHeapCannotHoldTheGroupsState() {
-        assertThatNoException().isThrownBy(() -> startReplica(512).recordCharge(1_800 * MIB));
     }
 
     private void assertRefused(long heapMib, long requiredMib) {

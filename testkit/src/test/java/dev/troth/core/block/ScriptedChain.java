@@ -69,6 +69,8 @@ public final class ScriptedChain {
                 List.of(),
                 nextKeySet,
                 /* chargedBytes= */ 0,
+                /* offerWindowBytes= */ 0,
+                /* remainingBudgetBytes= */ Long.MAX_VALUE,
                 List.of());
         SealedBlock sealed = sealer.seal(new ExecutedBlock(verified, output));
         state = sealed.getChainState();

@@ -2,6 +2,7 @@ package dev.troth.testkit.simulation.federation;
 
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.node.api.BundleSource;
@@ -16,11 +17,15 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A home whose one open round has exhausted the budget of its heap. */
 class SmallHeapTest extends AgentScenario {
@@ -79,6 +84,47 @@ class SmallHeapTest extends AgentScenario {
                 .isEqualTo(read.getRoundId());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void haltsOnlyTheReplicaWhoseHeapIsTooSmallAndNamesTheSize(boolean erasesDisk) {
+        openRound(Duration.ofSeconds(60));
+        SimulatedReplica replica = home.findLeader();
+        List<Throwable> causes = new ArrayList<>();
+        replica.getMachine().setHaltHandler(causes::add);
+        replica.getMachine().setMaxHeapBytes(192 << 20);
+        Runnable restart = replica.beginOutage(SimulatedMachine::crash);
+        if (erasesDisk) {
+            replica.getMachine().getStorage().erase();
+        }
+        restart.run();
+
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(causes)
+                .singleElement(THROWABLE)
+                .hasMessageContaining("at least 384 MiB, but this replica has 192 MiB");
+        assertThat(call(getReplica(0), submit("p")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
+    void limitsTheStateToTheHeapOfTheRunningMajority() {
+        openRound(Duration.ofMinutes(10));
+        restartHome(1 << 20);
+        home.getMachines().forEach(machine -> machine.setMaxHeapBytes(16 << 20));
+        home.getReplicas().getFirst().getMachine().setMaxHeapBytes(400);
+        restartHomeReplicas();
+        call(home.getReplicas().get(1), openRound("second", 1, Duration.ofHours(1)));
+
+        Runnable restart = home.getReplicas().getLast().beginOutage(SimulatedMachine::crash);
+        simulation.runFor(Duration.ofSeconds(10));
+        var openThird = openRound("third", 1, Duration.ofHours(1));
+        assertRefused(home.getReplicas().get(1), openThird, ErrorCode.ERROR_CODE_OVERLOADED);
+
+        restart.run();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(call(home.getReplicas().get(1), openThird).getId()).endsWith(":third");
+    }
+
     @Test
     void exportsOneBundleAtATime() throws IOException {
         exhaustHeapOfHome();
@@ -111,6 +157,10 @@ class SmallHeapTest extends AgentScenario {
 
     private void restartHome(long heapBytes) {
         home.getMachines().forEach(machine -> machine.setMaxHeapBytes(heapBytes));
+        restartHomeReplicas();
+    }
+
+    private void restartHomeReplicas() {
         home.getReplicas().stream()
                 .map(replica -> replica.beginOutage(SimulatedMachine::crash))
                 .toList()

@@ -1,0 +1,33 @@
+# A replica whose heap was too small ran out of memory without naming a size
+
+**Found by** a model that reviewed the journal, and shown by one that ran stress tests: an empty replica of 192 MiB in a group of 1,536 MiB exited with `OutOfMemoryError` at 3 of 3 starts.
+The review also read that a home whose heap shrinks accepts an earlier window of offers beyond its new budget.
+
+**Cause.** Each decision used only the local heap. The [record of the required heap](device-fleets.md#a-restart-with-a-smaller-heap) protected only a replica that had held the state,
+the budget was that of whichever replica led, and neither counted the offers that a home has promised to accept.
+
+**Fix.** Each member reports its heap and its *demand*: the charges, and the windows that its peers may still fill.
+
+- A block's `max_charged_bytes` follows the largest heap that a majority of the running members have, and every replica's API obeys it. So a member with a small heap limits nobody while the group can spare it, and is not outgrown while the group needs it.
+- A replica whose heap is below what the demand needs halts with 70 and names the size. An empty one hears the others within 100 ms, before it downloads anything. Status 70 ends systemd's restarts, which would burden the sources.
+- The record for a restart covers the demand, so a heap that cannot hold the offers in flight is refused.
+- From rules version 5, a home keeps all of an earlier window free until its owner has acknowledged the reduction. Version 4 reserved at most four times the new one.
+
+| Rejected | Why |
+| --- | --- |
+| Halt whenever the charges exceed the own budget | Charges are upper estimates, and pass the budget by what was in flight. Equal replicas would all halt in one block. So a replica halts only if another member holds the state in a larger heap |
+| Compare with the leader's heap | Two followers with 100 MiB less would both halt under overload. The majority's heap prevents that, and a 16th is tolerated |
+| The smallest heap as the budget | One misconfigured replica would refuse the whole organization's pledges |
+| The leader's own heap while its followers are silent | A pause of 300 ms would announce a window that two small followers cannot hold, and halt both. Their last reports count instead |
+
+A change of the budget causes a block. Otherwise an idle home would go on refusing after its larger member had returned, since a refused command makes none.
+
+**Cost.** An idle replica of an organization with peers needs up to 384 MiB if its group, or its own last process, had 1.3 GiB or more. After a reduction, an unreachable owner
+keeps up to 256 MiB, divided by the number of peers, of the new budget, and a home with a smaller budget than that refuses pledges until the owner answers. A report has about 12 more bytes.
+Members of release 0.4.0 report no heap, so beside a majority of them the earlier behavior remains.
+
+**Not covered.** An empty replica that executes the history, because no transfer is possible, meets earlier peaks of the state. It halts with a size only if a block ends above its heap before it runs out of memory.
+
+**Tests.** `SmallHeapTest.haltsOnlyTheReplicaWhoseHeapIsTooSmallAndNamesTheSize` and `limitsTheStateToTheHeapOfTheRunningMajority`, `GroupHeapTest`, and
+`FlowControllerTest.keepsMemoryFreeForTheWindowOfAnEarlierBudget`. On processes, the replica of 192 MiB halted at 3 of 3 starts without an `OutOfMemoryError`. Two stampede cases of `FlowControllerTest`
+reduced an unlimited budget in the block that opened their round, which now pauses the owners for a round trip. They set it a block earlier, and keep their limits.

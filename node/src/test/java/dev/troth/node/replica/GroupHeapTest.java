@@ -1,0 +1,66 @@
+package dev.troth.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.troth.proto.MemberStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupHeapTest {
+    private static final long MIB = 1 << 20;
+
+    @ParameterizedTest
+    @CsvSource({"512, 8192, 8192, 1800, 2112", "2000, 8192, 8192, 1900, 2176", "512, 512, 8192, 1800, 2112"})
+    void namesTheHeapThatTheGroupsStateNeeds(long own, long second, long third, long demand, long requiredMib) {
+        assertThatIllegalStateException()
+                .isThrownBy(createGroup(own, second, third, demand)::checkOwnHeap)
+                .withMessageContaining("at least " + requiredMib + " MiB, but this replica has " + own + " MiB");
+    }
+
+    /** The state fits; the heaps are equal; they are almost equal; the majority needs this replica. */
+    @ParameterizedTest
+    @CsvSource({"512, 8192, 8192, 300", "512, 512, 512, 1800", "8000, 8192, 8192, 7700", "2000, 2000, 8192, 1900"})
+    void continuesUnlessALargerHeapHoldsWhatItsOwnCannot(long own, long second, long third, long demand) {
+        assertThatNoException().isThrownBy(createGroup(own, second, third, demand)::checkOwnHeap);
+    }
+
+    @Test
+    void takesTheHeapOfTheRunningMajority() {
+        MemberStatus large = createMember(8_192, 0);
+        MemberStatus small = createMember(512, 0);
+        MemberStatus oldRelease = large.toBuilder().clearHeapBytes().build();
+
+        assertThat(getMajorityMib(small, large, large)).isEqualTo(8_192);
+        assertThat(getMajorityMib(large, small, small)).isEqualTo(512);
+        assertThat(getMajorityMib(large, small, markSilent(large))).isEqualTo(512);
+        assertThat(getMajorityMib(large, markSilent(small), markSilent(small))).isEqualTo(512);
+        assertThat(getMajorityMib(small, oldRelease, oldRelease)).isEqualTo(512);
+    }
+
+    private static long getMajorityMib(MemberStatus... members) {
+        return new GroupHeap(members[0].getHeapBytes(), List.of(members)).getMajorityHeapBytes() / MIB;
+    }
+
+    private static MemberStatus markSilent(MemberStatus member) {
+        return member.toBuilder().setReporting(false).build();
+    }
+
+    /** The first member is empty. */
+    private static GroupHeap createGroup(long ownMib, long secondMib, long thirdMib, long demandMib) {
+        return new GroupHeap(
+                ownMib * MIB,
+                List.of(createMember(ownMib, 0), createMember(secondMib, 0), createMember(thirdMib, demandMib)));
+    }
+
+    private static MemberStatus createMember(long heapMib, long demandMib) {
+        return MemberStatus.newBuilder()
+                .setReporting(true)
+                .setHeapBytes(heapMib * MIB)
+                .setMemoryDemandBytes(demandMib * MIB)
+                .build();
+    }
+}
