@@ -13,3 +13,20 @@ Letting `leave` wait for the reports was rejected: a report is optional and can 
 **Cost.** An organization can no longer put a report for a retired home into its own log. A report that is in flight when the home retires its sender is still lost, as is any other message.
 
 **Tests.** `UnavailableHomeTest.refusesToAdmitARetiredOrganization`, `UnavailableHomeTest.refusesAPledgeToAnUnknownRoundOfARetiredHomeWithoutARetry` and `RetirementTest.refusesADeliveryReportThatCannotReachTheHomeButNotARepeat` failed without the fixes.
+
+## A pledge got a 409 and was counted
+
+**Found by** the promise check, whose exception for it a model that reviewed the journal reported, and another reproduced on real processes. An owner retired a partitioned home while a pledge was pending.
+The pledge got 409, which promises that it never takes effect. The home had accepted it, and committed it.
+
+**Cause.** The abandonment stored a refusal, although only the home knows whether it refused.
+
+**Fix.** Views and replies show that refusal as a final 404 `NOT_FOUND`, whose message says that the home may have counted the pledge. By the released contract, a 404 describes only its own attempt, so every released client
+reports the earlier one as unknown. A request that was waiting at the retirement did hold capacity, so it gets a 503, and its repeat the 404. The stored state is unchanged, so this holds under rules version 4 too.
+The promise check has lost its exception, and the history checker rejects a 409 for an abandoned pledge.
+
+**Rejected.** A new error code: the Java client of 0.4.0 throws while it formats an unknown one (read, not run). A permanent 202 or 503: a client that follows the manual would retry for ever.
+
+**What stays.** The home still commits the pledge, as it does an accepted one that is abandoned, because no message reaches it. Its own plants get a warning. The pledge's `status` stays `REFUSED`, beside the disposition `ABANDONED`.
+
+**Tests.** `UnavailableHomeTest.reportsNoConflictForAPendingPledgeOfARetiredHome` replaces the expected failure. `RetirementTest.abandonsTheRoundOfALostHomeAndKeepsItsHoldsConsumed` checks the view.

@@ -203,13 +203,7 @@ def check_exactly_once(history):
         if pledge_id in history.listed_pledges and not any(each["status"] not in (400, 403, 404) for each in matches):
             yield f"{pledge_id} is in the outcome as {listed}, which no admitted request sent"
         for entry in entries:
-            # A retired home can have accepted the pledge. `check_dispatch_effects` then requires that it has no effect.
-            is_abandoned = history.final_pledges.get(pledge_id, {}).get("disposition") == "ABANDONED"
-            if (
-                entry["status"] == 409
-                and entry in matches
-                and not (is_abandoned and get_error_code(entry) == "INVALID_STATE")
-            ):
+            if entry["status"] == 409 and entry in matches:
                 yield f"{pledge_id} was refused with {get_error_code(entry)}, but is in the outcome"
             if entry["status"] == 200 and entry not in matches:
                 yield f"{pledge_id} succeeded with {entry['request']}, but the outcome has {listed}"

@@ -87,7 +87,10 @@ final class ObservationChecker {
                 violations.add(DURABILITY, "pending pledge %s:%s is not logged", organizationId, request.getName());
             }
         } else if (bindsName(reply.errorCode())
-                && (local == null || local.status != PLEDGE_STATUS_REFUSED || local.refusalCode != reply.errorCode())) {
+                && (local == null
+                        || local.status != PLEDGE_STATUS_REFUSED
+                        || local.disposition == Disposition.DISPOSITION_ABANDONED
+                        || local.refusalCode != reply.errorCode())) {
             violations.add(
                     CORRECT_ANSWERS,
                     "%s:%s was refused with %s, but its log shows %s",

@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_RETIRED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABANDONED;
 
 import dev.troth.core.actor.InboundMessage;
@@ -19,9 +20,15 @@ import java.util.List;
 
 /** Decides the events of a round whose home this organization, or another member of its audience, has retired. */
 final class Abandonment {
-    /** The final answer to an offer or a withdrawal that the home has not answered. */
+    /** Stored for an offer or a withdrawal that the home has not answered. */
     static final ApiError REFUSAL =
             ApiErrors.create(ERROR_CODE_INVALID_STATE, "the round's home was retired before its answer arrived");
+
+    /** What views show of such an offer. A conflict would promise that no home counts the pledge. */
+    static final ApiError MISSING_ANSWER = ApiErrors.create(
+            ERROR_CODE_NOT_FOUND,
+            "the round's home was retired before its answer arrived, and may have counted the pledge; the pledge is"
+                    + " ABANDONED and gets no effect");
 
     private Abandonment() {}
 

@@ -36,12 +36,20 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
 
     @Override
     public @Nullable ApiError getRefusal() {
+        if (isAbandonedWithoutAnswer()) {
+            return Abandonment.MISSING_ANSWER;
+        }
         return getDetails().hasRefusal() ? getDetails().getRefusal() : null;
     }
 
     @Override
+    public boolean isAbandonedWithoutAnswer() {
+        return !wasAccepted() && getDisposition() == Disposition.DISPOSITION_ABANDONED;
+    }
+
+    @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (isPending() || (!wasAccepted() && getDisposition() == Disposition.DISPOSITION_ABANDONED)) {
+        if (isPending() || isAbandonedWithoutAnswer()) {
             return null;
         }
         return MessageLocation.newBuilder()
@@ -104,10 +112,10 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
         if (details.getDeliveryVersion() > 0) {
             view.setDeliveredKwh(details.getDeliveredKwh()).setDeliveryVersion(details.getDeliveryVersion());
         }
-        if (!details.hasRefusal()) {
+        ApiError refusal = getRefusal();
+        if (refusal == null) {
             return view.build();
         }
-        return (wasAccepted() ? view.setWithdrawalRefusal(details.getRefusal()) : view.setRefusal(details.getRefusal()))
-                .build();
+        return (wasAccepted() ? view.setWithdrawalRefusal(refusal) : view.setRefusal(refusal)).build();
     }
 }

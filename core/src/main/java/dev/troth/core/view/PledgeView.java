@@ -25,6 +25,11 @@ public interface PledgeView {
     @Nullable
     ApiError getRefusal();
 
+    /** Returns whether the round's home was retired before it answered the offer, which it may have accepted. */
+    default boolean isAbandonedWithoutAnswer() {
+        return false;
+    }
+
     /** Returns the location of the home's {@code PledgeAnswer}, if there is one. */
     @Nullable
     MessageLocation getAnswerLocation();

@@ -19,7 +19,6 @@ import static dev.troth.proto.Disposition.DISPOSITION_ABANDONED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
-import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
@@ -71,7 +70,7 @@ class RetirementTest extends Scenario {
 
         assertThat(getRound("east", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
         assertThat(getPledge("east:accepted").getDisposition()).isEqualTo(DISPOSITION_ABANDONED);
-        assertThat(getPledge("east:pending").getRefusal().getCode()).isEqualTo(ERROR_CODE_INVALID_STATE);
+        assertThat(getPledge("east:pending").getRefusal().getCode()).isEqualTo(ERROR_CODE_NOT_FOUND);
         assertThat(getRefusal(submitPledge(ROUND, "late", createFirm("east:plant", 1)))
                         .getMessage())
                 .contains("abandoned");

@@ -298,9 +298,17 @@ final class PledgeDispatcher {
             call.nextWaiting = waitingCallsByName.put(call.pledgeName, call);
             return;
         }
+        boolean hasWaited = call.pendingPledge != null;
         call.pendingPledge = null;
         MessageLocation location = pledge.getAnswerLocation();
-        if (location == null) {
+        if (hasWaited && pledge.isAbandonedWithoutAnswer()) {
+            // The final error says that its attempt held nothing, which is true only of a repeat.
+            fail(
+                    call,
+                    ApiErrors.create(
+                            ErrorCode.ERROR_CODE_UNAVAILABLE,
+                            "the round's home was retired while this request awaited its answer"));
+        } else if (location == null) {
             finish(call).addResult(call, pledge, null);
         } else if (block != null && location.getHeight() == block.height()) {
             finish(call, /* isAnswered= */ true)

@@ -8,6 +8,7 @@ import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.RetireOrganizationRequest;
@@ -90,6 +91,26 @@ class UnavailableHomeTest extends TwoOrganizationScenario {
         retireHome();
 
         assertUnknownRound(/* isRetryable= */ false);
+    }
+
+    /** A 409 would promise that the pledge never counts, but the home has accepted it. */
+    @Test
+    void reportsNoConflictForAPendingPledgeOfARetiredHome() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        home.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofSeconds(3)));
+        var waiting = send(getReplica(0), submit("pending"));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        retireHome();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThatThrownBy(waiting::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        e -> assertThat(e.getError().getRetryable()).isTrue());
+        assertRefused(getReplica(1), submit("pending"), ErrorCode.ERROR_CODE_NOT_FOUND);
     }
 
     @Test
