@@ -44,6 +44,21 @@ before each signature. A stall after the signatures cannot be told from one afte
 
 I kept the decline beside the warning. Rounds of version 3 have no warning, and a decline cancels the dependents, which silence may not: an agent can deliver without acknowledging.
 
+## Why no rule covers every restart
+
+A model reproduced it on real processes: all disks stalled in the outcome's sync, and the replicas restarted after the window. The effect had `late: false` and no notice.
+
+Take any protocol, and a run without a stall in which an agent reads the effect in time. Let W be the last durable write at the owner before that read.
+
+- In run A, the owner loses power just after the read, and the plant delivers without a response.
+- In run B, W reaches the disk, but its sync does not return. The owner loses power at the same moment, and no agent has read anything.
+
+Both restart after the window with equal disks, and no other organization has heard from them since W, because B's messages can be lost as A's are. So they log the same. A decline is false in A, and cancels the dependents of a plant that delivered. Its absence is this fault in B.
+`declinesNothingIfAnOutageFollowsTheCertificate` is a run of the first kind, and `warnsTheDependentBeforeTheStartIfTheStalledReplicasRestartAfterTheWindow` has the result of the second.
+
+A synced record before each signature only makes that record W. It would decide a stall of execution, but not the reproduced stall of the disks, and would add a sync to every effect. I did not build it.
+Only the agent can tell the runs apart, which is what its acknowledgement, the warning and `acknowledge_within` use.
+
 ## Exact rules of version 4
 
 An effect that is issued after its window began is marked `late`. One that is due after its window has ended is logged as
