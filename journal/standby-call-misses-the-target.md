@@ -32,3 +32,20 @@ The time of the search was not measured; it is that of the cap rule, times up to
 
 `StandbySelectionTest`, `StandbyOrderTest.onlyVersion4MissesAFitThatOmitsNineCheaperPledges`, and in `StandbyTest`: `lowersTheCheaperOfTwoDivisiblePledgesToPreventAStandDown`,
 `waitsForABrieflyPausedOwnerWhoseStandbyAloneRestoresTheTarget` and `endsTheWaitForAStoppedOwnerAfter15Seconds`.
+
+## An owner that returns after the wait
+
+**Found by** a model that tested the fix above. The sufficient owner was paused for 20 s, an hour before the window. After 15 s the home spent `max_kw` on a smaller pledge.
+
+**Cause.** One wait served the notice, which must be prompt, and the call, which had an hour.
+
+**Fix.** The notice still goes after at most 15 s. A call that misses the target and would exclude a larger one waits until 10 minutes before the start, unless it restores a condition or `required_kw`.
+A fixed lead needs no stored time, and is the one from which the home monitors its owners.
+
+**Cost** (argued). If the owner stays down, the smaller plant is called 10 minutes before the start instead of at once, and `remaining_kw` omits it until then.
+
+**What no rule can fix.** Take two runs that differ only in whether the owner answers just after a deadline for the call. Before that, the home sees the same in both. If it calls the smaller pledge, it misses the target in one. If it does not, it delivers less in the other.
+The same holds for the notice: it is final, so a target that needs the notified plant stays missed.
+
+**Tests.** In `StandbyTest`, `callsTheLargestStandbyIfItsOwnerReturnsAfterTheNotice` asserted 450 kW before, and now has 650 kW. `restoresTheTargetIfItsOnlySufficientOwnerReturnsLongBeforeTheStart` has no condition, and reaches the target.
+`sendsTheNoticeAfter15SecondsAndCallsSmallerStandby10MinutesBeforeTheStart` replaces `endsTheWaitForAStoppedOwnerAfter15Seconds`.

@@ -71,7 +71,12 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
         is_in_range = get_min_kw(log, pledge_id) <= after.members[pledge_id].kw <= log.pledges[pledge_id]["kw"]
         if not (is_in_range and pledge_id in before.standby and pledge_id in holding):
             yield f"{pledge_id} was called for {after.members[pledge_id].kw} kW, against its terms or its disposition"
-    if before.get_expected_kw() >= target_kw or all(after.get_expected_kw([each]) >= target_kw for each in called_ids):
+    restoring_ids = {
+        each for each in called_ids if after.get_expected_kw([each]) + after.members[each].kw < after.get_expected_kw()
+    }
+    if not restoring_ids and (
+        before.get_expected_kw() >= target_kw or all(after.get_expected_kw([each]) >= target_kw for each in called_ids)
+    ):
         yield f"{log.id} called {sorted(called_ids)}, but target_kw={target_kw} needs fewer"
     if after.time >= get_call_limit(log, after):
         yield f"{log.id} called standby at {after.time}, too close to its end"
@@ -81,6 +86,7 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
         for called_id, unused_id in itertools.product(called_ids, list_certain_standby(log, after)):
             # A cheaper pledge may stay on standby if it cannot replace the dearer one, and the call restores the target.
             can_replace = after.get_expected_kw([called_id]) + log.pledges[unused_id]["kw"] >= target_kw
+            can_replace &= called_id not in restoring_ids
             is_needed = can_replace or after.get_expected_kw() < target_kw
             if is_needed and get_price(log, unused_id) < get_price(log, called_id):
                 yield f"{log.id} called price_per_mwh={get_price(log, called_id)} before the cheaper {unused_id}"

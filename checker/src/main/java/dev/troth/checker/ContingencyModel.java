@@ -116,7 +116,18 @@ final class ContingencyModel {
                         && round.pledges.stream()
                                 .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
                         && canCall(home.timeMillis)
-                        && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw());
+                        && hasShortfall());
+    }
+
+    /** Since version 5, a false condition of an expected effect is a reason for a call too. */
+    private boolean hasShortfall() {
+        RoundSolver solver = round.getSolver();
+        long holdingKw = solver.sumCalledKw(solveExpected());
+        return holdingKw < terms.getTargetKw()
+                || (round.blockVersion.includesVersion5()
+                        && holdingKw
+                                < solver.sumCalledKw(
+                                        solver.select(pledge -> pledge.isCommitted() && isExpected(pledge))));
     }
 
     /** Returns whether the wait of {@link #awaitsStandbyOwner} will end, by an answer or a timeout. */
@@ -234,10 +245,11 @@ final class ContingencyModel {
             return;
         }
         RoundSolver solver = round.getSolver();
-        if (!canCall(timeMillis) || solver.sumCalledKw(solveExpected()) >= terms.getTargetKw()) {
+        if (!canCall(timeMillis) || !hasShortfall()) {
             violations.add(STANDBY, "round %s called at %d, too late or without a shortfall", round.id, timeMillis);
         }
-        boolean hasAlternative = canAvoidOverdueOwners(timeMillis);
+        boolean hasAlternative =
+                solver.sumCalledKw(solveExpected()) < terms.getTargetKw() && canAvoidOverdueOwners(timeMillis);
         long[] callKw = new long[round.pledges.size()];
         for (int position = 0; position < called.size(); position++) {
             callKw[called.get(position).number - 1] = call.getCalledKw(position);
@@ -275,9 +287,11 @@ final class ContingencyModel {
         }
         checkSupport(called, expected, hasAlternative);
         HomePledge last = called.stream().max(createCallOrder()).orElseThrow();
-        if (solver.sumCalledKw(solver.solveCalled(
-                                pledge -> expected.get(pledge.number - 1) && pledge.number != last.number))
-                        >= terms.getTargetKw()
+        long othersKw = solver.sumCalledKw(
+                solver.solveCalled(pledge -> expected.get(pledge.number - 1) && pledge.number != last.number));
+        boolean restoresCondition =
+                round.blockVersion.includesVersion5() && othersKw + last.committedKw < solver.sumCalledKw(expected);
+        if ((othersKw >= terms.getTargetKw() && !restoresCondition)
                 || (terms.getMaxKw() == 0
                         && streamUnconditionalStandby()
                                 .filter(pledge -> !round.blockVersion.includesVersion5() || canReplace(pledge, last))
@@ -295,7 +309,10 @@ final class ContingencyModel {
                         .noneMatch(
                                 pledge -> pledge.activated && getTerms(pledge).hasCondition())
                 && (solver.sumCalledKw(solveExpected()) < terms.getTargetKw()
-                        || solver.sumCalledKw(others) + uncalled.kw >= terms.getTargetKw());
+                        || (solver.sumCalledKw(others) + uncalled.kw >= terms.getTargetKw()
+                                // Only the oracle tells whether it would restore the same conditions.
+                                && solver.sumCalledKw(others) + called.committedKw
+                                        == solver.sumCalledKw(solveExpected())));
     }
 
     /** Returns whether unconditional standby of owners that are not overdue fits {@code max_kw}, and prevents a stand-down. */

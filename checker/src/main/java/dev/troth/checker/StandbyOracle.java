@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Finds the standby call of rules version 5 by listing every call, for a round in which no owner is silent or overdue.
@@ -25,7 +26,12 @@ public final class StandbyOracle {
     private final int[] callable;
 
     private long[] bestKw;
-    private long bestTotalKw = -1;
+    private long bestRank = -1;
+
+    /** The expected effects that hold only beside standby. */
+    private int[] restorable = {};
+
+    private boolean holdsTarget;
 
     /**
      * @param liveKw the effects that count toward {@code max_kw} if their conditions hold
@@ -71,11 +77,37 @@ public final class StandbyOracle {
         if (callCount > MAX_CALL_COUNT) {
             return Optional.empty();
         }
+        long[] uncalledKw = solveWith(expectedKw, new long[offers.size()]);
+        long[] fullKw = new long[offers.size()];
+        Arrays.stream(callable).forEach(index -> fullKw[index] = getTerms(index).getKw());
+        long[] restoredKw = solveWith(expectedKw, fullKw);
+        restorable = IntStream.range(0, offers.size())
+                .filter(index -> expectedKw[index] > 0 && conditions.addsToTotal(index))
+                .filter(index -> uncalledKw[index] == 0 && restoredKw[index] > 0)
+                .toArray();
+        holdsTarget = sumKw(uncalledKw) >= terms.getTargetKw();
         visitCalls(0, new long[offers.size()]);
         return Optional.of(bestKw);
     }
 
-    /** Visits the calls from the cheapest up, so the first of equal totals is the result. */
+    /** The target counts first. Then all restored conditions do, and then the first one if the target needs no call. */
+    private long rankCall(long[] holdingKw) {
+        long targetKw = terms.getTargetKw();
+        if (sumKw(holdingKw) < targetKw) {
+            return sumKw(holdingKw);
+        }
+        if (Arrays.stream(restorable).allMatch(index -> holdingKw[index] > 0)) {
+            return Long.MAX_VALUE;
+        }
+        return targetKw
+                + Arrays.stream(restorable)
+                        .filter(index -> holdsTarget && holdingKw[index] > 0)
+                        .map(index -> offers.size() - index)
+                        .max()
+                        .orElse(0);
+    }
+
+    /** Visits the calls from the cheapest up, so the first of equal ranks is the result. */
     private void visitCalls(int position, long[] callKw) {
         if (position < callable.length) {
             PledgeTerms pledge = getTerms(callable[position]);
@@ -86,11 +118,11 @@ public final class StandbyOracle {
             return;
         }
         long[] holdingKw = solveWith(expectedKw, callKw);
-        long totalKw = Math.min(terms.getTargetKw(), sumKw(holdingKw));
-        if (totalKw > bestTotalKw
+        long rank = rankCall(holdingKw);
+        if (rank > bestRank
                 && Arrays.stream(callable).allMatch(index -> holdingKw[index] == callKw[index])
                 && (terms.getMaxKw() == 0 || sumKw(solveWith(liveKw, callKw)) <= terms.getMaxKw())) {
-            bestTotalKw = totalKw;
+            bestRank = rank;
             bestKw = callKw.clone();
         }
     }

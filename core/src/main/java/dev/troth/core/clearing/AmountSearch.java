@@ -26,6 +26,7 @@ final class AmountSearch {
     private final FitBounds bounds;
     private final long stepLimit;
     private final long[] lowestKw;
+    /** The pledges that must hold if they are kept. */
     private final BitSet ordered = new BitSet();
     /** The members whose bounds differ, the cheapest first. */
     private final List<Integer> divisible = new ArrayList<>();
@@ -41,6 +42,7 @@ final class AmountSearch {
         this.stepLimit = stepLimit;
         graph = problem.graph();
         lowestKw = bounds.listUpperKw();
+        ordered.or(problem.required());
         for (int position = problem.order().length - 1; position >= 0; position--) {
             int index = problem.order()[position];
             ordered.set(index);

@@ -33,6 +33,8 @@ final class FitBounds {
         lowerKw = problem.minKw().clone();
         positionByPledge = new int[graph.getPledgeCount()];
         Arrays.fill(positionByPledge, Integer.MAX_VALUE);
+        // They precede every position, so they always count as kept.
+        problem.required().stream().forEach(index -> positionByPledge[index] = -1);
         groupByPledge = new int[graph.getPledgeCount()];
         Arrays.fill(groupByPledge, NO_GROUP);
         capSlot = problem.groups().size();
@@ -57,7 +59,9 @@ final class FitBounds {
             }
         }
         upper.falsifyThresholdsAbove(problem.capKw());
-        isRootConsistent = upper.propagateWhileTotalAtLeast(problem.targetKw()) && freeKw.get(capSlot) >= 0;
+        isRootConsistent = upper.propagateWhileTotalAtLeast(problem.targetKw())
+                && freeKw.get(capSlot) >= 0
+                && problem.required().stream().allMatch(index -> upper.getCalledKw(index) > 0);
         upper.setListener(index -> {
             hasLostKeptPledge |= positionByPledge[index] < keptPrefixLength;
             return FixedPoint.ALL_COUNTERS;

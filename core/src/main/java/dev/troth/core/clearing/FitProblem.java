@@ -1,6 +1,7 @@
 package dev.troth.core.clearing;
 
 import dev.troth.core.clearing.PackingSearch.Group;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxKw by pledge, its largest amount; 0 if it is not a candidate
  * @param order the candidates that a search may release or lower, the most expensive first. Any other candidate has
  *     {@code maxKw} while its condition is true, and must always hold if it adds to the total
+ * @param required candidates outside {@code order} whose conditions can be false at smaller amounts, and must be true
  * @param groups disjoint subsets of {@code order}; a member uses its pledged kW of the limit, whatever its amount
  * @param isAccepted a last test of a fit, whose cost is linear in the size of {@code graph}
  */
@@ -22,13 +24,26 @@ record FitProblem(
         long[] minKw,
         long[] maxKw,
         int[] order,
+        BitSet required,
         long targetKw,
         long capKw,
         List<Group> groups,
         Predicate<long[]> isAccepted) {
 
+    FitProblem(
+            ConditionGraph graph,
+            long[] minKw,
+            long[] maxKw,
+            int[] order,
+            long targetKw,
+            long capKw,
+            List<Group> groups,
+            Predicate<long[]> isAccepted) {
+        this(graph, minKw, maxKw, order, new BitSet(0), targetKw, capKw, groups, isAccepted);
+    }
+
     FitProblem withRange(long newTargetKw, long newCapKw) {
-        return new FitProblem(graph, minKw, maxKw, order, newTargetKw, newCapKw, groups, isAccepted);
+        return new FitProblem(graph, minKw, maxKw, order, required, newTargetKw, newCapKw, groups, isAccepted);
     }
 
     /** Returns the amounts that hold if {@code amountsKw} is a fit, or else null. */
@@ -38,6 +53,9 @@ record FitProblem(
             if (holding.getCalledKw(index) != amountsKw[index]) {
                 return null;
             }
+        }
+        if (required.stream().anyMatch(index -> holding.getCalledKw(index) == 0)) {
+            return null;
         }
         for (Group group : groups) {
             long usedKw = group.pledgeIndexes().stream()

@@ -9,10 +9,11 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The standby call of rules version 5: the cheapest one that restores the target within {@code max_kw}, or else the
- * cheapest of those with the largest total. The parameters are those of {@link StandbyOrder#selectCall}, and an
+ * The standby call of rules version 5: the cheapest one within {@code max_kw} that restores the target and the false
+ * conditions, or else the target alone, or else the cheapest of those with the largest total. The parameters are those of {@link StandbyOrder#selectCall}, and an
  * instance serves one call.
  */
 public final class StandbySelection {
@@ -58,7 +59,11 @@ public final class StandbySelection {
         Arrays.stream(order).forEach(index -> fullKw[index] = graph.getPledgedKw(index));
         BitSet supported = earlierRule.findSupported(fullKw, silentOwnerPledges);
         int[] usable = Arrays.stream(order).filter(supported::get).toArray();
-        FitProblem problem = createProblem(usable, uncalled);
+        long[] restoringKw = findRestoringCall(usable, uncalled);
+        if (restoringKw != null || uncalled.getTotalKw() >= terms.getTargetKw()) {
+            return toCall(usable, restoringKw);
+        }
+        FitProblem problem = createProblem(usable, uncalled, new BitSet(0));
         long reachedKw = uncalled.getTotalKw();
         long missedKw = 1
                 + Math.min(
@@ -71,7 +76,7 @@ public final class StandbySelection {
         // Only the search of version 4 raises amounts for the sake of support, and it has other step limits.
         boolean mayMissCall = !silentOwnerPledges.isEmpty();
         for (long trialKw = missedKw - 1; missedKw - reachedKw > 1; trialKw = (reachedKw + missedKw) / 2) {
-            if (stepCount >= MAX_BISECTION_STAGE_COUNT * FitSearch.getStageStepLimit(graph)) {
+            if (hasReachedStepLimit()) {
                 mayMissCall = true;
                 break;
             }
@@ -96,6 +101,49 @@ public final class StandbySelection {
         var search = new FitSearch(problem.withRange(reachedKw, problem.capKw()));
         long[] amountsKw = search.minimizeFit(best).amountsKw();
         stepCount += search.getStepCount();
+        return toCall(usable, amountsKw);
+    }
+
+    /**
+     * Returns the cheapest amounts that meet the target and restore each condition that all of {@code usable} would. If
+     * there are none and the target holds, it restores the first condition that it can, and a later call may add others.
+     */
+    private long @Nullable [] findRestoringCall(int[] usable, FixedPoint uncalled) {
+        long[] fullKw = expectedKw.clone();
+        Arrays.stream(usable).forEach(index -> fullKw[index] = graph.getPledgedKw(index));
+        FixedPoint full = Amounts.solve(graph, fullKw);
+        BitSet restorable = PledgeSets.filter(
+                expected,
+                index -> graph.addsToTotal(index) && uncalled.getCalledKw(index) == 0 && full.getCalledKw(index) > 0);
+        if (restorable.isEmpty()) {
+            return null;
+        }
+        long[] amountsKw = findCheapestFit(createProblem(usable, uncalled, restorable));
+        if (uncalled.getTotalKw() < terms.getTargetKw() || restorable.cardinality() == 1) {
+            return amountsKw;
+        }
+        for (int index = restorable.nextSetBit(0);
+                amountsKw == null && index >= 0 && !hasReachedStepLimit();
+                index = restorable.nextSetBit(index + 1)) {
+            BitSet required = new BitSet();
+            required.set(index);
+            amountsKw = findCheapestFit(createProblem(usable, uncalled, required));
+        }
+        return amountsKw;
+    }
+
+    private long @Nullable [] findCheapestFit(FitProblem problem) {
+        var search = new FitSearch(problem);
+        long[] amountsKw = search.minimizeFit(search.findFit()).amountsKw();
+        stepCount += search.getStepCount() + 2 * graph.getSize();
+        return amountsKw;
+    }
+
+    private boolean hasReachedStepLimit() {
+        return stepCount >= MAX_BISECTION_STAGE_COUNT * FitSearch.getStageStepLimit(graph);
+    }
+
+    private static SortedMap<Integer, Long> toCall(int[] usable, long @Nullable [] amountsKw) {
         SortedMap<Integer, Long> call = new TreeMap<>();
         for (int index : usable) {
             if (amountsKw != null && amountsKw[index] > 0) {
@@ -109,8 +157,8 @@ public final class StandbySelection {
         return stepCount;
     }
 
-    /** An expected effect whose condition is false is a candidate too, because a call can restore it. */
-    private FitProblem createProblem(int[] usable, FixedPoint uncalled) {
+    /** An expected effect whose condition is false is a candidate too, because a call can restore it. Those in {@code required} must hold. */
+    private FitProblem createProblem(int[] usable, FixedPoint uncalled, BitSet required) {
         long[] minKw = expectedKw.clone();
         long[] maxKw = expectedKw.clone();
         for (int index : usable) {
@@ -119,7 +167,10 @@ public final class StandbySelection {
         }
         int[] order = IntStream.concat(
                         IntStream.range(0, usable.length).map(position -> usable[usable.length - 1 - position]),
-                        expected.stream().filter(index -> graph.addsToTotal(index) && uncalled.getCalledKw(index) == 0))
+                        expected.stream()
+                                .filter(index -> graph.addsToTotal(index)
+                                        && uncalled.getCalledKw(index) == 0
+                                        && !required.get(index)))
                 .toArray();
         long silentKw = committed.getTotalKw(PledgeSets.subtract(committed.solve(live), expected));
         long capKw = terms.getMaxKw() == 0 ? Limits.MAX_TOTAL_KW : terms.getMaxKw() - silentKw;
@@ -128,6 +179,7 @@ public final class StandbySelection {
                 minKw,
                 maxKw,
                 order,
+                required,
                 terms.getTargetKw(),
                 capKw,
                 List.of(),

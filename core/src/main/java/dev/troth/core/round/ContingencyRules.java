@@ -34,6 +34,9 @@ final class ContingencyRules {
     /** A call costs more than a warning, so it waits at least this long for an acknowledgement. */
     private static final long MIN_SILENCE_MILLIS = 5_000;
 
+    /** A call that would exclude a better one of an overdue owner waits until this long before the window starts. */
+    private static final long PARTIAL_CALL_LEAD_MILLIS = 600_000;
+
     private final RoundActor round;
     private final RoundTerms terms;
     private final Contingency state;
@@ -89,10 +92,14 @@ final class ContingencyRules {
             return new Wait(untilMillis, PledgeSets.filter(owners, owner -> !isFresh(owner)));
         }
         Wait wait = new DecidedEvaluation(round, home).beginWait(probes);
+        BitSet overdueOwners = findOverdueOwners();
+        if (usesSearch && !overdueOwners.isEmpty() && home.nowMillis() < getPartialCallMillis()) {
+            untilMillis = Math.min(untilMillis, getPartialCallMillis());
+        }
         // A timeout in the past waits for an activation, which has its own timer.
         return new Wait(
                 untilMillis > home.nowMillis() ? Math.min(wait.untilMillis(), untilMillis) : wait.untilMillis(),
-                PledgeSets.unite(wait.awaitedPeers(), findOverdueOwners()));
+                PledgeSets.unite(wait.awaitedPeers(), overdueOwners));
     }
 
     /** Returns when time alone can lead to an event. */
@@ -171,6 +178,9 @@ final class ContingencyRules {
                 return null;
             }
         }
+        if (call != null && !unsupportiveOwners.isEmpty() && mayPostponeCall(call, committed, live)) {
+            return null;
+        }
         if (mayStandDown && remainingKw < terms.getRequiredKw()) {
             return RoundEvent.newBuilder()
                     .setStoodDown(StandDown.newBuilder()
@@ -190,6 +200,40 @@ final class ContingencyRules {
                         .stream()
                         .anyMatch(owner -> !isFresh(owner));
         return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
+    }
+
+    /**
+     * Returns whether {@code call} would leave too little of {@code max_kw} for a larger one, once the overdue owners have
+     * answered. The notice does not wait with it, so it must neither restore a condition nor prevent a stand-down.
+     */
+    private boolean mayPostponeCall(StandbyCall call, Selection committed, BitSet live) {
+        if (terms.getMaxKw() == 0
+                || home.nowMillis() >= getPartialCallMillis()
+                || call.getRemainingKw() >= terms.getTargetKw()) {
+            return false;
+        }
+        long uncalledKw = committed.getTotalKw(committed.solve(live));
+        if (uncalledKw < terms.getRequiredKw()
+                || call.getRemainingKw() > uncalledKw + sumCalledKw(call, new BitSet(0))) {
+            return false;
+        }
+        StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
+        return callIfAnswered != null
+                && callIfAnswered.getRemainingKw() > call.getRemainingKw()
+                && callIfAnswered.getRemainingKw()
+                                + sumCalledKw(call, PledgeSets.fromNumbers(callIfAnswered.getNumbersList()))
+                        > terms.getMaxKw();
+    }
+
+    private long getPartialCallMillis() {
+        return terms.getWindow().getStartMillis() - PARTIAL_CALL_LEAD_MILLIS;
+    }
+
+    private static long sumCalledKw(StandbyCall call, BitSet omitted) {
+        return IntStream.range(0, call.getNumbersCount())
+                .filter(position -> !omitted.get(call.getNumbers(position) - 1))
+                .mapToLong(call::getCalledKw)
+                .sum();
     }
 
     /**
@@ -261,7 +305,8 @@ final class ContingencyRules {
             Selection committed, BitSet live, BitSet omittedOwners, BitSet unsupportiveOwners) {
         BitSet expected = PledgeSets.subtract(
                 live, PledgeSets.unite(state.getSilent(), round.getSettlement().getDeferred()));
-        if (committed.getTotalKw(committed.solve(expected)) >= terms.getTargetKw()) {
+        long holdingKw = committed.getTotalKw(committed.solve(expected));
+        if (holdingKw >= terms.getTargetKw() && (!usesSearch || holdingKw == committed.getTotalKw(expected))) {
             return null;
         }
         AcceptedPledges pledges = round.getPledges();

@@ -42,7 +42,7 @@ class StandbySelectionTest {
         BitSet live = PledgeSets.filter(members, _ -> random.nextInt(3) != 0);
         BitSet expected = PledgeSets.filter(live, _ -> random.nextInt(5) != 0);
         BitSet callable = PledgeSets.select(count, index -> !members.get(index) && solver.getCountedKw(index) > 0);
-        if (committed.getTotalKw(committed.solve(expected)) >= round.terms.getTargetKw()) {
+        if (usesVersion4 && committed.getTotalKw(committed.solve(expected)) >= round.terms.getTargetKw()) {
             return false;
         }
         StandbyOrder standby = solver.createStandbyOrder();

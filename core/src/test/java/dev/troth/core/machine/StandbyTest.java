@@ -24,7 +24,6 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EscrowInterval;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -297,17 +296,20 @@ class StandbyTest extends ContingencyScenario {
     }
 
     @Test
-    void endsTheWaitForAStoppedOwnerAfter15Seconds() {
+    void sendsTheNoticeAfter15SecondsAndCallsSmallerStandby10MinutesBeforeTheStart() {
         decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
         acknowledgeCommitted();
         federation.runUntil(DEADLINE + 60_000);
-        federation.pause("north", DEADLINE + 80_000);
+        federation.pause("north", WINDOW_START);
 
         respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
         federation.runUntil(DEADLINE + 75_500);
 
-        assertThat(getPledge("west:diesel").getEffectIssued()).isTrue();
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).contains("east:hydro");
+        federation.runUntil(WINDOW_START - 600_001);
+        assertThat(getPledge("west:diesel").getEffectIssued()).isFalse();
+        federation.runFor(1_000);
+        assertThat(getPledge("west:diesel").getEffectIssued()).isTrue();
     }
 
     @Test
@@ -355,10 +357,34 @@ class StandbyTest extends ContingencyScenario {
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
     }
 
-    /** Expected failure: the peaker alone restores the target, and its owner returns an hour before the window. */
     @Test
-    @Tag("known-issue")
-    void missesTheTargetIfItsOnlySufficientOwnerReturnsAfterTheWait() {
+    void restoresTheTargetIfItsOnlySufficientOwnerReturnsLongBeforeTheStart() {
+        putResources(500, "east:smelter", "west:battery", "north:peaker", "west:diesel");
+        openRound(ROUND, createCappedTerms().setStandbyKw(700).setMaxKw(850));
+        submitAccepted(ROUND, "smelter", createFirm("east:smelter", 400));
+        submitAccepted(ROUND, "battery", createFirm("west:battery", 400));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("north:peaker", 450).setPricePerMwh(90).setStandby(true));
+        submitAccepted(
+                ROUND,
+                "diesel",
+                createFirm("west:diesel", 250).setPricePerMwh(200).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter", "west:battery");
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 600_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
+        federation.runUntil(DEADLINE + 605_000);
+
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
+    }
+
+    /** The hydro plant's notice is final and cannot wait for the owner, so the peaker no longer restores the target. */
+    @Test
+    void callsTheLargestStandbyIfItsOwnerReturnsAfterTheNotice() {
         decideRound(createCappedTerms().setStandbyKw(700).setMaxKw(850), createFirm("north:peaker", 450));
         acknowledgeCommitted();
         federation.runUntil(DEADLINE + 60_000);
@@ -367,7 +393,7 @@ class StandbyTest extends ContingencyScenario {
         respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
         federation.runUntil(DEADLINE + 90_000);
 
-        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(450);
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(650);
     }
 
     @ParameterizedTest
