@@ -9,7 +9,11 @@ A model that tested the stored schedule found this by reading, and showed it in 
 - **Test.** The scenario `restart-after-own-warning`, in both languages.
 - **Cost.** Argued, not measured: one more write for each outage.
 
-## What stays open
+## A cursor file of 0.4.0
 
-A cursor file of 0.4.0 has no warnings. If one precedes its cursor and still applies, the end of a later outage gives `CLEARED` instead. The window of an effect from before the upgrade bounds that, and a stand-down still ends the effect on time.
-No fix was attempted. Reading the feed from its start would restore the warning, but would repeat every agent's history at the upgrade. `RunnerScenarioTest.clearsAWarningThatPrecedesTheCursorOfRelease040` shows it, in the simulation only.
+- **Symptom.** Such a file has no warnings. If one preceded its cursor and still applied, the end of a later outage gave `CLEARED` instead. It was shown in the simulation only.
+- **Fix.** An active effect that the file lacks gets an `unread` line, until the feed warns of it. If the runner must replace its own warning of such an effect, it first reads the feed from its start with a second cursor,
+  one page between two polls, and takes only those effects' warnings. The device keeps `HOME_UNREACHABLE` until then.
+- **Rejected.** Resetting the cursor repeats every agent's history at the upgrade. Reading the history at each start would delay acknowledgements, because a new file with an empty schedule looks like one of 0.4.0.
+- **Test.** The scenario `outage-after-0.4.0-cursor`, in both languages.
+- **Cost.** Argued: one read of the resource's feed after an outage, if a live effect is from before the upgrade or was issued while the runner was down.

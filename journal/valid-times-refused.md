@@ -17,3 +17,9 @@ refusals. The cost is two regular expressions for each time in JSON, and was not
 
 The first fix took second 60 in any minute. A model that tested it opened a round whose window began at `14:05:60`, and got `14:05:59.999`.
 Second 60 is now accepted only at the end of a month in UTC. `TimesTest.refusesAnInvalidTime` has three such cases.
+
+## The Python client
+
+A model that reviewed the client found that `prepare_resource_update` raised `ValueError` for a lowercase `z` and for a leap second, which the server accepts. It compares windows through `datetime.fromisoformat`,
+which takes neither. `parse_millis` now converts to upper case, and reads second 60 as `59.999`. The server still decides which minutes can have one.
+`test_keeps_agent_budget_if_repeated_time_has_lowercase_letters_and_leap_second` shows it.

@@ -43,6 +43,9 @@ class Simulation(Device):
         self.trace, self.feed, self.pledges = [], [], {}
         self.second = self.skew = self.request_count = self.disruption_second = 0
         self.failing_stop_count = 0
+        self.rules_version = 5
+        # The effects whose pledge was read after their last response. Any other acknowledgement is a renewal.
+        self.fetched_ids = set()
         self.flags, self.running_ids, self.warned_ids, self.declined_ids = set(), set(), set(), set()
         self.read_count = 0  # The longest prefix of the feed that the runner has received.
         self.text, self.schedule = "", None
@@ -62,8 +65,7 @@ class Simulation(Device):
             except ProcessExit:
                 self.schedule = None
                 if "down" not in self.flags and self.second < DURATION_SECONDS:
-                    self.second += 1
-                    self.apply_commands()
+                    self.advance_second()  # The restart takes a second.
         return self
 
     def advance_second(self):
@@ -74,12 +76,19 @@ class Simulation(Device):
                 self.schedule.close()
                 self.record("exit")
                 raise ProcessExit
+        self.expire_acknowledgements()
         self.second += 1
         self.apply_commands()
         if self.schedule and ("down" in self.flags or self.second >= DURATION_SECONDS):
             raise ProcessExit
         if self.schedule:
             self.schedule.run_timers()
+
+    def expire_acknowledgements(self):
+        for effect_id, pledge in sorted(self.pledges.items()):
+            if pledge.get("expiry", 1e9) <= self.second and pledge["effect_response"] == "ACKNOWLEDGED":
+                pledge.update(expiry=1e9, acknowledgement_expired=True)
+                self.record("expired", effect_id)
 
     def check_invariants(self):
         is_recovering = self.second - self.disruption_second <= RECOVERY_SECONDS
@@ -124,7 +133,9 @@ class Simulation(Device):
                 time = format_time(int(second))
                 self.add_entry("warnings", effect_id, reason="STAND_DOWN", stand_down_at=time, at=int(second))
             case "claim", _:
-                self.pledges[effect_id].update(instance="other", effect_response="ACKNOWLEDGED")
+                self.pledges[effect_id].update(instance="other", effect_response="ACKNOWLEDGED", expiry=1e9)
+            case "rules", version:
+                self.rules_version = int(version)
             case "fail_stops", count:
                 self.failing_stop_count = int(count)
             case "skew", seconds:
@@ -188,7 +199,9 @@ class Simulation(Device):
         return result
 
     def get_status(self):
-        return self.serve_request(lambda: {"ready": True, "rules_version": 4, "clock_time": format_time(self.second)})
+        return self.serve_request(
+            lambda: {"ready": True, "rules_version": self.rules_version, "clock_time": format_time(self.second)}
+        )
 
     def list_effects(self, resource, after="", wait=0, *, include_warnings=None, active=False):
         if active:
@@ -219,14 +232,17 @@ class Simulation(Device):
 
     def get_pledge(self, round_id, name, with_product):
         pledge = self.serve_request(lambda: dict(self.pledges[f"own:{name}"]))
+        self.fetched_ids.add(f"own:{name}")
         if f"unverifiable {name}" in self.flags:
             raise VerificationError("no receipt")
         return pledge
 
-    def respond_to_effect(self, effect_id, response, reason="", instance=""):
-        return self.serve_request(lambda: self.apply_response(effect_id, response, reason, instance))
+    def respond_to_effect(self, effect_id, response, reason="", instance="", valid_for=0):
+        if valid_for and self.rules_version < 5:
+            raise InvariantViolation(f"valid_for was sent at rules_version={self.rules_version}")
+        return self.serve_request(lambda: self.apply_response(effect_id, response, reason, instance, valid_for))
 
-    def apply_response(self, effect_id, response, reason, instance):
+    def apply_response(self, effect_id, response, reason, instance, valid_for):
         pledge = self.pledges[effect_id]
         if len(reason.encode("utf-16-le")) > 2048:
             raise ApiError("TOO_LARGE", "reason", retryable=False)
@@ -237,7 +253,14 @@ class Simulation(Device):
             raise ApiError("INVALID_STATE", "declined or claimed", retryable=False)
         else:
             pledge.update(effect_response=response, **({"instance": instance} if instance else {}))
-        self.record(response, effect_id, instance)
+        if effect_id in self.fetched_ids or response == "DECLINED":
+            self.fetched_ids.discard(effect_id)
+            self.record(response, effect_id, instance)
+        if response == "ACKNOWLEDGED" and pledge.get("instance", "") == instance:
+            expiry = max(self.second + valid_for, pledge["start"])
+            pledge["expiry"] = expiry if valid_for and expiry < pledge["end"] else 1e9
+            if pledge.pop("acknowledgement_expired", False):
+                self.record("renewed", effect_id)
         return dict(pledge)
 
     def get_wall_millis(self):

@@ -150,6 +150,10 @@ class ClientTest(unittest.TestCase):
         self.assertLessEqual(EscrowHolder.__required_keys__, set(commitment))
         other_replica = self.create_agent(urls=[self.participant["replicas"][2]["url"]])
         self.assertEqual(poll_feed(EffectFeed(other_replica, self.resource_id, feed.cursor)), [])
+        claimed = self.agent.respond_to_effect(pledge["id"], "ACKNOWLEDGED", instance="a", valid_for=12.5)
+        self.assertEqual(claimed["instance"], "a")
+        with self.assertRaisesRegex(ApiError, "valid_for requires response=ACKNOWLEDGED"):
+            self.agent.respond_to_effect(pledge["id"], "DECLINED", valid_for=12.5)
         self.agent.respond_to_effect(pledge["id"], "DECLINED", "inverter fault")
         self.assertEqual(self.agent.get_pledge(round_id, self.name)["effect_response"], "DECLINED")
         self.assertEqual([notice["reason"] for notice in poll_feed(feed)], ["DECLINED"])
@@ -280,7 +284,12 @@ class ClientTest(unittest.TestCase):
                 self.admin.prepare_resource_update(self.name, {name: value})
 
     def test_keeps_agent_budget_if_repeated_time_has_microseconds(self) -> None:
-        period = {"start": "2099-01-01T00:00:00.000900+00:00", "end": "2099-01-02T00:00:00+00:00"}
+        self.check_budget_is_kept({"start": "2099-01-01T00:00:00.000900+00:00", "end": "2099-01-02T00:00:00+00:00"})
+
+    def test_keeps_agent_budget_if_repeated_time_has_lowercase_letters_and_leap_second(self) -> None:
+        self.check_budget_is_kept({"start": "2099-01-01t00:00:00z", "end": "2099-06-30T23:59:60.5Z"})
+
+    def check_budget_is_kept(self, period: Any) -> None:
         terms = {"energy_budgets": [{"period": period, "energy_kwh": 9}]}
         self.admin.put_resource(self.name, *self.admin.prepare_resource_update(self.name, terms))
         lowered = {"energy_budgets": [{"period": period, "energy_kwh": 1}]}

@@ -20,7 +20,16 @@ _HISTORY_RETRY_INTERVAL_MILLIS = 60_000
 _MAX_BATCH_MILLIS = 1_000
 # A late claim lets the other instance take over until then.
 _CLAIM_LEAD_MILLIS = 5_000
+# A claimant renews its acknowledgement at this part of the time since the start, within the next two bounds.
+_RENEWAL_INTERVAL_DIVISOR = 16
+_MIN_RENEWAL_INTERVAL_MILLIS = 5_000
+_MAX_RENEWAL_INTERVAL_MILLIS = 30_000
+# Requests are sequential, so the interval is at least this long for each effect that is being delivered.
+_RENEWAL_MILLIS_PER_EFFECT = 100
+# An acknowledgement is valid for two intervals and this time, which lets a renewal outlast a failover.
+_VALIDITY_MARGIN_MILLIS = 5_000
 _CLAIM_RULES_VERSION = 4
+_EXPIRY_RULES_VERSION = 5
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +51,9 @@ class EffectReader:
         self._instance = instance
         self._device = device
         self._feed = EffectFeed(client, resource_id, schedule.get_cursor())
+        self._earlier_cursor = ""  # Reads the feed from its start, for the warnings that precede the stored cursor.
+        # Read only in a pair. A single runner starts without a request, and its acknowledgement does not expire.
+        self._rules_version = 0
         self._is_resumed = False
         self._has_page = False
         self._next_history_millis = 0
@@ -53,6 +65,8 @@ class EffectReader:
             if not self._is_resumed:
                 self._resume_effects()
             self._handle_due_entries()
+            if self._has_page and self._schedule.needs_earlier_warnings():
+                self._read_earlier_page()
             self._read_page()
         except Exception as error:  # noqa: BLE001 (run raises it)
             self._has_page = False
@@ -73,6 +87,7 @@ class EffectReader:
             page = self._client.list_effects(self._resource_id, cursor, active=True)
             effects += page["effects"]
             cursor, has_more = page["next_cursor"], page.get("has_more", False)
+        self._earlier_cursor = ""
         self._is_resumed = self._schedule.resume_effects(effects)
         self._schedule.save_state()
 
@@ -80,14 +95,23 @@ class EffectReader:
         """Precedes every acknowledgement, because an effect that cannot be claimed is never delivered."""
         self._schedule.require_open()
         status = self._client.get_status()
-        if (version := status.get("rules_version", 0)) >= _CLAIM_RULES_VERSION:
+        self._rules_version = status.get("rules_version", 0)
+        if self._rules_version >= _CLAIM_RULES_VERSION:
             return
         if not status.get("ready"):
             raise ApiError("UNAVAILABLE", "the replica is not ready", retryable=True)
         raise ValueError(
             f"instance={self._instance} needs rules version {_CLAIM_RULES_VERSION},"
-            f" but the organization has rules_version={version}"
+            f" but the organization has rules_version={self._rules_version}"
         )
+
+    def _read_earlier_page(self) -> None:
+        """One page a step, so that a long history delays no notice and no request."""
+        self._schedule.require_open()
+        self._has_page = False
+        page = self._client.list_effects(self._resource_id, self._earlier_cursor, include_warnings=True)
+        self._schedule.apply_earlier_warnings(page)
+        self._earlier_cursor = page["next_cursor"]
 
     def _read_page(self) -> None:
         delays = [self._compute_delay_millis(entry) for entry in self._schedule.list_entries()]
@@ -123,6 +147,8 @@ class EffectReader:
         delay_millis = max(0, due_millis - self._host.get_monotonic_millis())
         if not entry.is_live or not entry.is_verified:
             return delay_millis
+        if entry.phase is Phase.SCHEDULED and entry.renewal_millis:
+            return max(delay_millis, entry.renewal_millis - self._host.get_monotonic_millis())
         if entry.phase is Phase.UNCLAIMED:
             return max(delay_millis, entry.start_millis - _CLAIM_LEAD_MILLIS - self._host.get_wall_millis())
         return _FEED_WAIT_MILLIS
@@ -144,7 +170,9 @@ class EffectReader:
     def _handle_entry(self, entry: Entry) -> None:
         """A failure concerns only this entry, and leaves its timers as they are."""
         try:
-            if entry.is_live:
+            if entry.phase is Phase.SCHEDULED and entry.is_verified:
+                self._acknowledge_effect(entry, self._instance)
+            elif entry.is_live:
                 self._verify_effect(entry)
             elif entry.phase is Phase.DECLINING:
                 self._decline_effect(entry)
@@ -175,13 +203,35 @@ class EffectReader:
             if objection := self._device.check_effect(entry.effect, pledge):
                 self._schedule.reject_effect(entry.effect, objection, NO_END_MILLIS)
                 return
-        is_claim_due = entry.start_millis - _CLAIM_LEAD_MILLIS <= self._host.get_wall_millis()
-        self._acknowledge_effect(entry, self._instance if claimant or is_claim_due else "")
+        if self._instance and self._rules_version < _EXPIRY_RULES_VERSION:
+            # The organization may have activated that version since the last read.
+            self._require_claims()
+        self._acknowledge_effect(entry, self._instance if claimant or self._is_claim_due(entry) else "")
+
+    def _is_claim_due(self, entry: Entry) -> bool:
+        return entry.start_millis - _CLAIM_LEAD_MILLIS <= self._host.get_wall_millis()
+
+    def _compute_renewal_interval_millis(self, entry: Entry) -> int:
+        effect_count = sum(other.is_live and self._is_claim_due(other) for other in self._schedule.list_entries())
+        backoff_millis = (self._host.get_wall_millis() - entry.start_millis) // _RENEWAL_INTERVAL_DIVISOR
+        return max(
+            _RENEWAL_MILLIS_PER_EFFECT * effect_count,
+            _MIN_RENEWAL_INTERVAL_MILLIS,
+            min(backoff_millis, _MAX_RENEWAL_INTERVAL_MILLIS),
+        )
 
     def _acknowledge_effect(self, entry: Entry, claimant: str) -> None:
         self._schedule.require_open()
+        valid_for_millis = renewal_millis = 0
+        if self._rules_version >= _EXPIRY_RULES_VERSION and not claimant:
+            # More than this time remains, so the acknowledgement expires at the start.
+            valid_for_millis = _CLAIM_LEAD_MILLIS
+        elif self._rules_version >= _EXPIRY_RULES_VERSION:
+            interval_millis = self._compute_renewal_interval_millis(entry)
+            valid_for_millis = 2 * interval_millis + _VALIDITY_MARGIN_MILLIS
+            renewal_millis = self._host.get_monotonic_millis() + interval_millis
         try:
-            pledge = self._client.respond_to_effect(entry.id, "ACKNOWLEDGED", "", claimant)
+            pledge = self._client.respond_to_effect(entry.id, "ACKNOWLEDGED", "", claimant, valid_for_millis / 1000)
         except ApiError as error:
             if error.code != "INVALID_STATE":
                 raise
@@ -191,6 +241,7 @@ class EffectReader:
             else:
                 self._schedule.remove_entry(entry)
             return
+        entry.renewal_millis = renewal_millis
         if self._apply_pledge(entry, pledge):
             self._schedule.set_phase(entry, Phase.SCHEDULED if claimant == self._instance else Phase.UNCLAIMED)
 

@@ -9,7 +9,7 @@ from typing import TypeVar, cast
 from ._runner_host import RunnerHost
 from ._schedule_state import Entry, Phase, ScheduleState, parse_millis
 from .device import Device
-from .models import Effect, EffectNotice, EffectWarning
+from .models import Effect, EffectNotice, EffectPage, EffectWarning
 
 # The wall clock can step, so the timers are checked at least this often.
 _TIMER_INTERVAL_MILLIS = 1_000
@@ -162,6 +162,9 @@ class EffectSchedule:
                 if entry.id not in active_ids:
                     self._state.entries[entry.id] = Entry(entry.effect, Phase.PENDING, entry.end_millis)
                     self._state.stop_ids.add(entry.id)
+            if self._state.cursor:
+                # A file of release 0.4.0 has a cursor, but neither the effects nor the warnings that precede it.
+                self._state.unread_ids |= active_ids - self._state.entries.keys() - self._state.warnings.keys()
             for effect in active_effects:
                 self._state.entries.setdefault(effect["id"], self._create_entry(effect))
             self._apply_edits()
@@ -185,6 +188,7 @@ class EffectSchedule:
             for warning in warnings:
                 self._state.warnings[warning["effect_id"]] = warning
                 self._state.warned_ids.discard(warning["effect_id"])
+                self._state.unread_ids.discard(warning["effect_id"])
             for effect_id, warning in list(self._state.warnings.items()):
                 if "stand_down_at" in warning and effect_id in entries and entries[effect_id].is_live:
                     stand_down_millis = parse_millis(warning["stand_down_at"])
@@ -194,11 +198,27 @@ class EffectSchedule:
             self._last_page_millis = self._host.get_monotonic_millis()
             self._reader_failure = None
             self._apply_edits()
-            warned_entries = [entry for entry in self._list_live_entries() if entry.id in self._state.warned_ids]
-            self._state.warned_ids.clear()
+            self._state.unread_ids &= entries.keys()
+            restored_ids = self._state.warned_ids - self._state.unread_ids
+            warned_entries = [entry for entry in self._list_live_entries() if entry.id in restored_ids]
+            self._state.warned_ids -= restored_ids
             for entry in self._list_live_entries():
                 entry.is_warned = False
             return [self._create_warning(entry, is_unreachable=False) for entry in warned_entries]
+
+    def needs_earlier_warnings(self) -> bool:
+        """Returns whether the runner's own warning of an effect awaits the feed's last, which may precede the cursor."""
+        with self.lock:
+            return bool(self._state.warned_ids & self._state.unread_ids)
+
+    def apply_earlier_warnings(self, page: EffectPage) -> None:
+        """Takes the pages of a second read of the feed from its start."""
+        with self.lock:
+            for warning in page.get("warnings", []):
+                if warning["effect_id"] in self._state.unread_ids:
+                    self._state.warnings[warning["effect_id"]] = warning
+            if not page.get("has_more"):
+                self._state.unread_ids.clear()
 
     def _apply_notice(self, notice: EffectNotice) -> None:
         if notice["reason"] == "TARGET_LOST":

@@ -10,6 +10,8 @@ from urllib.parse import quote_plus, unquote_plus
 
 from .models import Effect, EffectWarning
 
+_LEAP_SECOND = re.compile(r"(?<=[T ]\d\d:\d\d:)60(\.\d+)?(?!\d)")
+
 logger = logging.getLogger(__name__)
 
 
@@ -37,6 +39,7 @@ class Entry:
     start_attempt_count: int = 0
     next_start_millis: int = 0
     next_request_millis: int = 0
+    renewal_millis: int = 0  # When a claim's acknowledgement is to be renewed, or 0 if it does not expire.
 
     def __post_init__(self) -> None:
         self.id = self.effect["id"]
@@ -59,6 +62,8 @@ class ScheduleState:
     stop_ids: set[str] = field(default_factory=set)
     # The effects whose last warning is the runner's own, from this run or an earlier one.
     warned_ids: set[str] = field(default_factory=set)
+    # The effects whose last warning may precede the cursor without being in `warnings`.
+    unread_ids: set[str] = field(default_factory=set)
     # The feed's last warning of each effect.
     warnings: dict[str, EffectWarning] = field(default_factory=dict)
 
@@ -69,6 +74,7 @@ class ScheduleState:
             lines.append(f"effect {fields} {json.dumps(entry.effect)}")
         lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]
         lines += [f"warned {effect_id}" for effect_id in sorted(self.warned_ids)]
+        lines += [f"unread {effect_id}" for effect_id in sorted(self.unread_ids)]
         lines += [f"warning {json.dumps(warning)}" for warning in self.warnings.values()]
         return "\n".join(lines)
 
@@ -99,6 +105,8 @@ class ScheduleState:
             self.stop_ids.add(line.removeprefix("stop "))
         elif line.startswith("warned "):
             self.warned_ids.add(line.removeprefix("warned "))
+        elif line.startswith("unread "):
+            self.unread_ids.add(line.removeprefix("unread "))
         else:
             warning = json.loads(line.removeprefix("warning "))
             parse_millis(warning["window"]["end"])
@@ -106,6 +114,6 @@ class ScheduleState:
 
 
 def parse_millis(text: str) -> int:
-    """Truncates to milliseconds, as the server does."""
-    instant = datetime.fromisoformat(text)
+    """Reads a time as the server does: in either case, truncated to milliseconds, and a leap second as 59.999."""
+    instant = datetime.fromisoformat(_LEAP_SECOND.sub("59.999", text.upper()))
     return int(instant.replace(microsecond=0).timestamp()) * 1000 + instant.microsecond // 1000

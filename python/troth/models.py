@@ -170,6 +170,7 @@ class Pledge(PledgeTerms, total=False):
     delivered_kwh: int
     delivery_version: int
     instance: str
+    acknowledgement_expired: bool
     decline_cause: DeclineCause
     decline_reason: str
     late: bool

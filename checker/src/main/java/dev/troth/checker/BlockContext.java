@@ -6,6 +6,7 @@ import dev.troth.ledger.stream.Batches;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
+import dev.troth.proto.CommandBatch;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.OutgoingBatch;
@@ -35,6 +36,8 @@ final class BlockContext {
     final boolean behindStall;
     final RetirementModel retirements;
 
+    final List<CommandBatch> commandBatches;
+
     private final BlockHeader header;
     private final List<Batch> receivedBatches = new ArrayList<>();
     private final List<Batch> sentBatches = new ArrayList<>();
@@ -51,6 +54,7 @@ final class BlockContext {
         this.retirements = retirements;
         Block inputs = Block.parseFrom(block.getBlock());
         leaderTerm = inputs.getLeaderTerm();
+        commandBatches = inputs.getCommandBatchesList();
         behindStall = inputs.getBehindStall();
         List<Slice> slices = inputs.getSlicesList();
         for (int index = 0; index < slices.size(); index++) {

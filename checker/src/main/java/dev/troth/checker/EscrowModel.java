@@ -39,6 +39,7 @@ final class EscrowModel {
     final Map<String, LocalPledge> pledgesByName = new HashMap<>();
 
     final GrantModel grants;
+    final ValidityChecker validities;
 
     private final String organizationId;
     private final Map<String, Participation> participations;
@@ -53,6 +54,7 @@ final class EscrowModel {
             Violations violations) {
         this.effects = effects;
         this.grants = new GrantModel(violations);
+        this.validities = new ValidityChecker(pledgesByName, participations, violations);
         this.organizationId = organizationId;
         this.participations = participations;
         this.violations = violations;
@@ -174,11 +176,13 @@ final class EscrowModel {
                 }
             }
             case EFFECT_CLAIMED -> {
-                if (pledge.effectClaimed || !pledge.effectIssued || pledge.isCancelled()) {
+                if (!pledge.claimant.isEmpty() || !pledge.effectIssued || pledge.isCancelled()) {
                     violations.add(EXACTLY_ONCE, "%s was claimed twice, or without an effect in force", getId(name));
                 }
-                pledge.effectClaimed = true;
+                pledge.claimant = event.getEffectClaimed();
             }
+            case ACKNOWLEDGEMENT_EXPIRED ->
+                validities.applyChange(name, pledge, event.getAcknowledgementExpired(), block);
             case ABANDONED -> {
                 block.retirements.checkAbandonment(pledge.roundId);
                 applyAbandoned(name, pledge, event.getAbandoned().getConsumedKw());

@@ -108,6 +108,7 @@ public final class HistoryChecker {
 
         FederationModel model = new FederationModel(organizations);
         new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
+        organizations.values().forEach(organization -> organization.escrow.validities.checkExpiredBy(settledByMillis));
         model.getRounds().parallelStream()
                 .forEach(new AbandonmentChecker(model, settledByMillis, violations)::checkRound);
         ReceiptChecker receipts = new ReceiptChecker(federation, violations);

@@ -62,7 +62,8 @@ final class LocalPledge {
     long committedKw;
     boolean deferred;
     boolean effectIssued;
-    boolean effectClaimed;
+    String claimant = "";
+    boolean acknowledgementExpired;
     long effectHeight;
     long effectMillis;
     boolean effectLate;

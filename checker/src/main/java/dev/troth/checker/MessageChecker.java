@@ -262,6 +262,7 @@ final class MessageChecker {
                     CONFIRMED,
                     ACTIVATED,
                     DELIVERY_REPORT,
+                    VALIDITY_REPORT,
                     STAND_DOWN_CONFIRMED -> true;
             default -> false;
         };

@@ -110,6 +110,7 @@ final class OrganizationModel {
         if (context.getVersion().includesVersion5()) {
             version5Millis = Math.min(version5Millis, context.getTimeMillis());
             owners.endBlock(context);
+            escrow.validities.endBlock(context);
         }
     }
 

@@ -122,6 +122,10 @@ final class ResourceModel {
                         && period.getEndMillis() > Math.max(discardedUntilMillis, window.getStartMillis()));
     }
 
+    boolean hasAgent(String subject) {
+        return terms.getAgentsList().contains(subject);
+    }
+
     private boolean isClaimed(Window period, Window window) {
         Window overlap = Window.newBuilder()
                 .setStartMillis(Math.max(period.getStartMillis(), window.getStartMillis()))

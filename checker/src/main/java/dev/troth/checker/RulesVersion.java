@@ -28,6 +28,7 @@ record RulesVersion(int number) {
                     STOOD_DOWN,
                     STAND_DOWN_CONFIRMED,
                     DELIVERY_REPORTED,
+                    VALIDITY_REPORTED,
                     ACKNOWLEDGEMENT_OVERDUE,
                     ACKNOWLEDGEMENT_TIMED_OUT -> includesVersion4();
             default -> true;

@@ -64,6 +64,7 @@ final class WarningModel {
 
     private final RoundModel round;
     private final Violations violations;
+    private final BitSet expiredNumbers = new BitSet();
     private long changeMillis;
 
     /** What the warnings so far have said of each pledge number. The others count as assured. */
@@ -89,6 +90,12 @@ final class WarningModel {
                     STANDBY_CALLED,
                     ACKNOWLEDGEMENT_TIMED_OUT,
                     PARTICIPANT_RETIRED -> changeMillis = timeMillis;
+            case VALIDITY_REPORTED -> {
+                expiredNumbers.set(
+                        event.getValidityReported().getNumber(),
+                        event.getValidityReported().getExpired());
+                changeMillis = timeMillis;
+            }
             case OWNER_REACHABILITY_CHANGED -> {
                 unreachableIds = Set.copyOf(event.getOwnerReachabilityChanged().getUnreachableOrganizationsList());
                 changeMillis = timeMillis;
@@ -183,7 +190,7 @@ final class WarningModel {
                 && warning.getUnacknowledgedNumbersList().stream()
                         .map(round::findPledge)
                         .allMatch(pledge -> pledge != null
-                                && pledge.acknowledged
+                                && hasValidAcknowledgement(pledge)
                                 && unreachableIds.contains(pledge.organizationId));
     }
 
@@ -192,7 +199,11 @@ final class WarningModel {
     }
 
     private boolean isConfirmed(HomePledge pledge) {
-        return pledge.acknowledged && !unreachableIds.contains(pledge.organizationId);
+        return hasValidAcknowledgement(pledge) && !unreachableIds.contains(pledge.organizationId);
+    }
+
+    private boolean hasValidAcknowledgement(HomePledge pledge) {
+        return pledge.acknowledged && !expiredNumbers.get(pledge.number);
     }
 
     private long getTimeoutMillis() {

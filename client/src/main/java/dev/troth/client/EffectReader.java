@@ -43,7 +43,18 @@ final class EffectReader {
     /** A late claim lets the other instance take over until then. */
     private static final long CLAIM_LEAD_MILLIS = 5_000;
 
+    /** A claimant renews its acknowledgement at this part of the time since the start, within the next two bounds. */
+    private static final long RENEWAL_INTERVAL_DIVISOR = 16;
+
+    private static final long MIN_RENEWAL_INTERVAL_MILLIS = 5_000;
+    private static final long MAX_RENEWAL_INTERVAL_MILLIS = 30_000;
+    /** Requests are sequential, so the interval is at least this long for each effect that is being delivered. */
+    private static final long RENEWAL_MILLIS_PER_EFFECT = 100;
+    /** An acknowledgement is valid for two intervals and this time, which lets a renewal outlast a failover. */
+    private static final long VALIDITY_MARGIN_MILLIS = 5_000;
+
     private static final int CLAIM_RULES_VERSION = 4;
+    private static final int EXPIRY_RULES_VERSION = 5;
 
     /** These are about the effect, so neither time nor another token overcomes them. */
     private static final Set<ErrorCode> UNANSWERABLE_CODES = Set.of(
@@ -68,6 +79,12 @@ final class EffectReader {
     private final EffectRunner.Device device;
 
     private EffectFeed feed;
+    /** Reads the feed from its start, for the warnings that precede the stored cursor. */
+    private EffectFeed earlierFeed;
+
+    /** Read only in a pair. A single runner starts without a request, and its acknowledgement does not expire. */
+    private int rulesVersion;
+
     private boolean isResumed;
     private boolean hasPage;
     private long nextHistoryMillis;
@@ -88,6 +105,7 @@ final class EffectReader {
         this.instance = instance;
         this.device = device;
         feed = new EffectFeed(api.listEffects(), resourceId, schedule.getCursor());
+        earlierFeed = new EffectFeed(api.listEffects(), resourceId, "");
     }
 
     /** Handles the entries that are due, and reads one page. */
@@ -97,6 +115,9 @@ final class EffectReader {
                 resumeEffects();
             }
             handleDueEntries();
+            if (hasPage && schedule.needsEarlierWarnings()) {
+                readEarlierPage();
+            }
             readPage();
         } catch (RuntimeException e) {
             schedule.requireOpen();
@@ -124,6 +145,7 @@ final class EffectReader {
             effects.addAll(page.getEffectsList());
             request.setAfter(page.getNextCursor());
         } while (page.getHasMore());
+        earlierFeed = new EffectFeed(api.listEffects(), resourceId, "");
         isResumed = schedule.resumeEffects(effects);
         schedule.saveState();
     }
@@ -132,7 +154,8 @@ final class EffectReader {
     private void requireClaims() {
         schedule.requireOpen();
         ReplicaStatus status = api.getStatus().get();
-        if (status.getRulesVersion() >= CLAIM_RULES_VERSION) {
+        rulesVersion = status.getRulesVersion();
+        if (rulesVersion >= CLAIM_RULES_VERSION) {
             return;
         }
         throw status.getReady()
@@ -140,6 +163,15 @@ final class EffectReader {
                         "instance=%s needs rules version %d, but the organization has rules_version=%d"
                                 .formatted(instance, CLAIM_RULES_VERSION, status.getRulesVersion()))
                 : ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the replica is not ready");
+    }
+
+    /** One page a step, so that a long history delays no notice and no request. */
+    private void readEarlierPage() {
+        schedule.requireOpen();
+        hasPage = false;
+        ListEffectsResponse page = earlierFeed.pollPage(Duration.ZERO);
+        schedule.applyEarlierWarnings(page);
+        earlierFeed.advancePast(page);
     }
 
     private void readPage() {
@@ -180,6 +212,9 @@ final class EffectReader {
         if (!entry.isLive() || !entry.isVerified) {
             return delayMillis;
         }
+        if (entry.phase == Phase.SCHEDULED && entry.renewalMillis != 0) {
+            return Math.max(delayMillis, entry.renewalMillis - host.getMonotonicMillis());
+        }
         return entry.phase == Phase.UNCLAIMED
                 ? Math.max(delayMillis, entry.getStartMillis() - CLAIM_LEAD_MILLIS - host.getWallMillis())
                 : FEED_WAIT_MILLIS;
@@ -208,7 +243,9 @@ final class EffectReader {
     /** A failure concerns only this entry, and leaves its timers as they are. */
     private void handleEntry(Entry entry) {
         try {
-            if (entry.isLive()) {
+            if (entry.phase == Phase.SCHEDULED && entry.isVerified) {
+                acknowledgeEffect(entry, instance);
+            } else if (entry.isLive()) {
                 verifyEffect(entry);
             } else if (entry.phase == Phase.DECLINING) {
                 declineEffect(entry);
@@ -250,8 +287,27 @@ final class EffectReader {
                 return;
             }
         }
-        boolean isClaimDue = entry.getStartMillis() - CLAIM_LEAD_MILLIS <= host.getWallMillis();
-        acknowledgeEffect(entry, !pledge.getInstance().isEmpty() || isClaimDue ? instance : "");
+        if (!instance.isEmpty() && rulesVersion < EXPIRY_RULES_VERSION) {
+            // The organization may have activated that version since the last read.
+            requireClaims();
+        }
+        acknowledgeEffect(entry, !pledge.getInstance().isEmpty() || isClaimDue(entry) ? instance : "");
+    }
+
+    private boolean isClaimDue(Entry entry) {
+        return entry.getStartMillis() - CLAIM_LEAD_MILLIS <= host.getWallMillis();
+    }
+
+    private long computeRenewalIntervalMillis(Entry entry) {
+        long effectCount = schedule.listEntries().stream()
+                .filter(other -> other.isLive() && isClaimDue(other))
+                .count();
+        return Math.max(
+                RENEWAL_MILLIS_PER_EFFECT * effectCount,
+                Math.clamp(
+                        (host.getWallMillis() - entry.getStartMillis()) / RENEWAL_INTERVAL_DIVISOR,
+                        MIN_RENEWAL_INTERVAL_MILLIS,
+                        MAX_RENEWAL_INTERVAL_MILLIS));
     }
 
     private boolean isClaimedElsewhere(Pledge pledge) {
@@ -260,6 +316,16 @@ final class EffectReader {
 
     private void acknowledgeEffect(Entry entry, String claimant) {
         schedule.requireOpen();
+        long validForMillis = 0;
+        long renewalMillis = 0;
+        if (rulesVersion >= EXPIRY_RULES_VERSION && claimant.isEmpty()) {
+            // More than this time remains, so the acknowledgement expires at the start.
+            validForMillis = CLAIM_LEAD_MILLIS;
+        } else if (rulesVersion >= EXPIRY_RULES_VERSION) {
+            long intervalMillis = computeRenewalIntervalMillis(entry);
+            validForMillis = 2 * intervalMillis + VALIDITY_MARGIN_MILLIS;
+            renewalMillis = host.getMonotonicMillis() + intervalMillis;
+        }
         Pledge pledge;
         try {
             pledge = api.respondToEffect()
@@ -267,6 +333,7 @@ final class EffectReader {
                             .setEffectId(entry.getId())
                             .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
                             .setInstance(claimant)
+                            .setValidForMillis(validForMillis)
                             .build());
         } catch (ApiException e) {
             if (e.getError().getCode() != ErrorCode.ERROR_CODE_INVALID_STATE) {
@@ -280,6 +347,7 @@ final class EffectReader {
             }
             return;
         }
+        entry.renewalMillis = renewalMillis;
         if (applyPledge(entry, pledge)) {
             schedule.setPhase(entry, claimant.equals(instance) ? Phase.SCHEDULED : Phase.UNCLAIMED);
         }

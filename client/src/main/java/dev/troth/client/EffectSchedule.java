@@ -13,6 +13,7 @@ import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -209,6 +210,12 @@ final class EffectSchedule {
             }
         }
         isResumed = invokeCallback(device::onResume, activeIds);
+        if (!state.cursor.isEmpty()) {
+            // A file of release 0.4.0 has a cursor, but neither the effects nor the warnings that precede it.
+            activeIds.stream()
+                    .filter(effectId -> !state.entries.containsKey(effectId) && !state.warnings.containsKey(effectId))
+                    .forEach(state.unreadIds::add);
+        }
         activeEffects.forEach(effect -> addEffect(effect, Phase.PENDING));
         applyEdits();
         return isResumed;
@@ -225,6 +232,7 @@ final class EffectSchedule {
         for (EffectWarning warning : page.getWarningsList()) {
             state.warnings.put(warning.getEffectId(), warning);
             state.warnedIds.remove(warning.getEffectId());
+            state.unreadIds.remove(warning.getEffectId());
         }
         for (Entry entry : listLiveEntries()) {
             EffectWarning warning = state.warnings.get(entry.getId());
@@ -242,12 +250,28 @@ final class EffectSchedule {
         List<EffectWarning> restoredWarnings = new ArrayList<>();
         for (Entry entry : listLiveEntries()) {
             entry.isWarned = false;
-            if (state.warnedIds.contains(entry.getId())) {
+            if (state.warnedIds.contains(entry.getId()) && !state.unreadIds.contains(entry.getId())) {
                 restoredWarnings.add(createWarning(entry, /* isUnreachable= */ false));
             }
         }
-        state.warnedIds.clear();
+        state.unreadIds.retainAll(state.entries.keySet());
+        state.warnedIds.retainAll(state.unreadIds);
         return restoredWarnings;
+    }
+
+    /** Returns whether the runner's own warning of an effect awaits the feed's last one, which may precede the cursor. */
+    synchronized boolean needsEarlierWarnings() {
+        return !Collections.disjoint(state.warnedIds, state.unreadIds);
+    }
+
+    /** Takes the pages of a second read of the feed from its start. */
+    synchronized void applyEarlierWarnings(ListEffectsResponse page) {
+        page.getWarningsList().stream()
+                .filter(warning -> state.unreadIds.contains(warning.getEffectId()))
+                .forEach(warning -> state.warnings.put(warning.getEffectId(), warning));
+        if (!page.getHasMore()) {
+            state.unreadIds.clear();
+        }
     }
 
     private void applyNotice(EffectNotice notice) {

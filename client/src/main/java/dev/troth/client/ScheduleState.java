@@ -57,6 +57,8 @@ final class ScheduleState {
         int startAttemptCount;
         long nextStartMillis;
         long nextRequestMillis;
+        /** When a claim's acknowledgement is to be renewed, or 0 if it does not expire. */
+        long renewalMillis;
 
         Entry(Effect effect, Phase phase, long endMillis, String reason) {
             this.effect = effect;
@@ -89,6 +91,8 @@ final class ScheduleState {
     final Set<String> stopIds = new TreeSet<>();
     /** The effects whose last warning is the runner's own, from this run or an earlier one. */
     final Set<String> warnedIds = new TreeSet<>();
+    /** The effects whose last warning may precede the cursor without being in {@link #warnings}. */
+    final Set<String> unreadIds = new TreeSet<>();
     /** The feed's last warning of each effect. */
     final Map<String, EffectWarning> warnings = new LinkedHashMap<>();
 
@@ -106,6 +110,7 @@ final class ScheduleState {
         }
         stopIds.forEach(effectId -> lines.add("stop " + effectId));
         warnedIds.forEach(effectId -> lines.add("warned " + effectId));
+        unreadIds.forEach(effectId -> lines.add("unread " + effectId));
         warnings.values().forEach(warning -> lines.add("warning " + Json.print(warning)));
         return lines.toString();
     }
@@ -154,6 +159,8 @@ final class ScheduleState {
             stopIds.add(line.substring("stop ".length()));
         } else if (line.startsWith("warned ")) {
             warnedIds.add(line.substring("warned ".length()));
+        } else if (line.startsWith("unread ")) {
+            unreadIds.add(line.substring("unread ".length()));
         } else {
             byte[] json = line.replaceFirst("^warning ", "").getBytes(UTF_8);
             EffectWarning warning = Json.parse(json, EffectWarning.newBuilder()).build();

@@ -95,7 +95,7 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
                 ReplicaStatus::getDefaultInstance,
                 request -> request.getActive() ? ListEffectsResponse.getDefaultInstance() : readFeed.apply(request),
                 request -> log.getPledge("own:" + request.getName()).build(),
-                log::applyResponse);
+                request -> log.applyResponse(request, System.currentTimeMillis()));
         return new EffectRunner(api, RESOURCE_ID, getCursorFile(), "", this);
     }
 

@@ -11,10 +11,9 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scenarios that the Python runner runs too. Their README describes the format and the invariants. */
 class RunnerScenarioTest {
@@ -65,22 +64,17 @@ class RunnerScenarioTest {
         }
     }
 
-    /** The expected last warning is TARGET_AT_RISK, which a file of release 0.4.0 does not store. */
-    @Test
-    @Tag("known-issue")
-    void clearsAWarningThatPrecedesTheCursorOfRelease040() {
-        List<String> lines = List.of(
-                "1 issue first 100 150",
-                "2 warn first",
-                "10 kill",
-                "10 file cursor",
-                "11 start",
-                "20 link down",
-                "60 link up");
+    @ParameterizedTest
+    @ValueSource(strings = {"ERROR_CODE_UNAVAILABLE", "lost_response", "kill", "kill_after"})
+    void letsNoAcknowledgementExpireAfterOneRetryOrRestart(String fault) {
+        List<String> lines = List.of("instance a", "1 issue first 20 190");
+        int requestCount = new RunnerSimulation(lines, "", -1).runScenario().requestCount;
 
-        assertThat(new RunnerSimulation(lines, "", -1).runScenario().trace)
-                .filteredOn(event -> event.contains(" warning "))
-                .last()
-                .isEqualTo("60 warning first CLEARED");
+        for (int index = 0; index < requestCount; index++) {
+            assertThat(new RunnerSimulation(lines, fault, index).runScenario().trace)
+                    .as("index=%d", index)
+                    .contains("20 start first")
+                    .noneMatch(event -> event.contains("expired"));
+        }
     }
 }

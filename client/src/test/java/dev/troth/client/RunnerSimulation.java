@@ -69,8 +69,12 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
     private final Set<String> flags = new HashSet<>();
     private final Set<String> runningIds = new HashSet<>();
     private final Set<String> warnedIds = new HashSet<>();
+    /** The effects whose pledge was read after their last response. Any other acknowledgement is a renewal. */
+    private final Set<String> fetchedIds = new HashSet<>();
+
     private String instance = "";
     private String text = "";
+    private int rulesVersion = 5;
     private int second;
     private int skewSeconds;
     private int disruptionSecond;
@@ -131,6 +135,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
                 throw new ProcessExit();
             }
         }
+        log.expireAcknowledgements(toMillis(second)).forEach(effectId -> recordEvent("expired " + effectId));
         second++;
         applyCommands();
         if (running != null) {
@@ -191,8 +196,11 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
             case "warn" -> log.addWarning(effectId, WarningReason.WARNING_REASON_TARGET_AT_RISK, 0);
             case "stand_down" ->
                 log.addWarning(effectId, WarningReason.WARNING_REASON_STAND_DOWN, toMillis(Integer.parseInt(words[2])));
-            case "claim" ->
+            case "claim" -> {
                 log.getPledge(effectId).setInstance("other").setEffectResponse(EFFECT_RESPONSE_ACKNOWLEDGED);
+                log.expiryMillisById.remove(effectId);
+            }
+            case "rules" -> rulesVersion = Integer.parseInt(words[1]);
             case "fail_stops" -> failingStopCount = Integer.parseInt(words[1]);
             case "file" -> {
                 flags.add("forgetful");
@@ -274,7 +282,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
     private ReplicaStatus getStatus() {
         return serveRequest(() -> ReplicaStatus.newBuilder()
                 .setReady(true)
-                .setRulesVersion(4)
+                .setRulesVersion(rulesVersion)
                 .setClockTimeMillis(toMillis(second))
                 .build());
     }
@@ -306,6 +314,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
     private Pledge getPledge(GetPledgeRequest request) {
         Pledge pledge =
                 serveRequest(() -> log.getPledge("own:" + request.getName()).build());
+        fetchedIds.add("own:" + request.getName());
         if (flags.contains("unverifiable " + request.getName())) {
             throw new InvalidReceiptException(request.getRoundId(), "no receipt");
         }
@@ -314,11 +323,20 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
 
     private Pledge respondToEffect(RespondToEffectRequest request) {
         return serveRequest(() -> {
-            Pledge pledge = log.applyResponse(request);
+            if (request.getValidForMillis() != 0 && rulesVersion < 5) {
+                throw new AssertionError("valid_for was sent at rules_version=" + rulesVersion);
+            }
+            boolean wasExpired = log.getPledge(request.getEffectId()).getAcknowledgementExpired();
+            Pledge pledge = log.applyResponse(request, toMillis(second));
             if (request.getResponse() == EFFECT_RESPONSE_DECLINED) {
                 declinedIds.add(request.getEffectId());
             }
-            recordEvent(request.getResponse() + " " + request.getEffectId() + " " + request.getInstance());
+            if (fetchedIds.remove(request.getEffectId()) || request.getResponse() == EFFECT_RESPONSE_DECLINED) {
+                recordEvent(request.getResponse() + " " + request.getEffectId() + " " + request.getInstance());
+            }
+            if (wasExpired && !pledge.getAcknowledgementExpired()) {
+                recordEvent("renewed " + request.getEffectId());
+            }
             return pledge;
         });
     }

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** An organization's effects, pledges and feed, for one resource. A cursor is a position in the feed. */
 final class SimulatedEffectLog {
@@ -29,6 +30,9 @@ final class SimulatedEffectLog {
     final List<ListEffectsResponse> feed = new ArrayList<>();
 
     private final Map<String, Pledge.Builder> pledges = new LinkedHashMap<>();
+
+    /** When each acknowledgement expires. */
+    final Map<String, Long> expiryMillisById = new TreeMap<>();
 
     void issueEffect(String effectId, long startMillis, long endMillis) {
         Effect effect = Effect.newBuilder()
@@ -80,6 +84,27 @@ final class SimulatedEffectLog {
                 .build());
     }
 
+    private void renewAcknowledgement(String effectId, long validForMillis, long nowMillis) {
+        Window window = getWindow(effectId);
+        long expiryMillis = Math.max(nowMillis + validForMillis, window.getStartMillis());
+        getPledge(effectId).setAcknowledgementExpired(false);
+        expiryMillisById.remove(effectId);
+        if (validForMillis != 0 && expiryMillis < window.getEndMillis()) {
+            expiryMillisById.put(effectId, expiryMillis);
+        }
+    }
+
+    /** Returns the effects whose acknowledgement has expired since the last call. */
+    List<String> expireAcknowledgements(long nowMillis) {
+        List<String> effectIds = expiryMillisById.keySet().stream()
+                .filter(effectId -> expiryMillisById.get(effectId) <= nowMillis
+                        && getPledge(effectId).getEffectResponse() == EFFECT_RESPONSE_ACKNOWLEDGED)
+                .toList();
+        effectIds.forEach(expiryMillisById::remove);
+        effectIds.forEach(effectId -> getPledge(effectId).setAcknowledgementExpired(true));
+        return effectIds;
+    }
+
     private Window getWindow(String effectId) {
         return effects.stream()
                 .filter(effect -> effect.getId().equals(effectId))
@@ -110,7 +135,7 @@ final class SimulatedEffectLog {
         return page.setNextCursor(Integer.toString(endPosition)).build();
     }
 
-    Pledge applyResponse(RespondToEffectRequest request) {
+    Pledge applyResponse(RespondToEffectRequest request, long nowMillis) {
         Pledge.Builder pledge = getPledge(request.getEffectId());
         if (request.getReason().length() > 1_024) {
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_TOO_LARGE, "reason");
@@ -124,6 +149,9 @@ final class SimulatedEffectLog {
         } else {
             pledge.setEffectResponse(EFFECT_RESPONSE_ACKNOWLEDGED)
                     .setInstance(isClaim ? request.getInstance() : pledge.getInstance());
+            if (pledge.getInstance().equals(request.getInstance())) {
+                renewAcknowledgement(request.getEffectId(), request.getValidForMillis(), nowMillis);
+            }
         }
         return pledge.build();
     }

@@ -30,6 +30,8 @@ final class AssuranceEvidence {
     /** The indexes of the pledges whose acknowledgement reached the home before the window's end, and still stands. */
     private final BitSet acknowledged = new BitSet();
 
+    private final BitSet expired = new BitSet();
+
     private RoundOpened opened = RoundOpened.getDefaultInstance();
     private List<String> unreachableIds = List.of();
     private Warning warning = Warning.getDefaultInstance();
@@ -49,6 +51,10 @@ final class AssuranceEvidence {
                     event.getEffectReported().getNumber() - 1,
                     event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
                             && timeMillis < opened.getTerms().getWindow().getEndMillis());
+        } else if (event.hasValidityReported()) {
+            expired.set(
+                    event.getValidityReported().getNumber() - 1,
+                    event.getValidityReported().getExpired());
         } else if (event.hasOwnerReachabilityChanged()) {
             unreachableIds = event.getOwnerReachabilityChanged().getUnreachableOrganizationsList();
         } else if (event.hasWarningSent()) {
@@ -73,17 +79,20 @@ final class AssuranceEvidence {
             }
         }
         BitSet confirmed = PledgeSets.filter(
-                acknowledged,
+                PledgeSets.subtract(acknowledged, expired),
                 index -> !unreachableIds.contains(
                         Identifiers.getOrganizationId(candidates.get(index).id())));
         explanation
                 .setAssuredKw(selection.getTotalKw(selection.solve(confirmed)))
                 .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());
-        explainWarning(
-                getPledge,
-                number -> acknowledged.get(number - 1) && !confirmed.get(number - 1)
-                        ? "its organization was unreachable or retired"
-                        : "it was not acknowledged");
+        explainWarning(getPledge, number -> {
+            if (!acknowledged.get(number - 1) || confirmed.get(number - 1)) {
+                return "it was not acknowledged";
+            }
+            return expired.get(number - 1)
+                    ? "its acknowledgement had expired"
+                    : "its organization was unreachable or retired";
+        });
     }
 
     /** For a participant's bundle, which has the home's warnings to it, but not what the home has received. */

@@ -176,6 +176,10 @@ public final class EventDescriptions {
             case DELIVERY_REPORTED ->
                 "reported that " + getPledgeId.apply(event.getDeliveryReported().getNumber()) + " delivered "
                         + event.getDeliveryReported().getDeliveredKwh() + " kWh";
+            case VALIDITY_REPORTED ->
+                "reported that the acknowledgement of "
+                        + getPledgeId.apply(event.getValidityReported().getNumber())
+                        + (event.getValidityReported().getExpired() ? " has expired" : " was renewed");
             case PARTICIPANT_RETIRED ->
                 "retired " + event.getParticipantRetired().getOrganizationId()
                         + (event.getParticipantRetired().getDeclinedNumbersCount() == 0

@@ -147,6 +147,7 @@ public final class ParticipationExplainer {
                         .setOrganizationId(participation.participantId())
                         .addAllDeclinedNumbers(message.getRetirementDeclines().getNumbersList());
             case DELIVERY_REPORT -> event.setDeliveryReported(message.getDeliveryReport());
+            case VALIDITY_REPORT -> event.setValidityReported(message.getValidityReport());
             case CONFIRMED -> event.setConfirmed(message.getConfirmed());
             case PLEDGE_ANSWER -> event.setOfferAnswered(toOfferAnswered(message.getPledgeAnswer()));
             case WITHDRAW_ANSWER -> event.setWithdrawAnswered(message.getWithdrawAnswer());

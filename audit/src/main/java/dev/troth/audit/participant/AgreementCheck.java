@@ -207,6 +207,8 @@ final class AgreementCheck {
                         "answers no listed Activate");
             case EFFECT_REPORT ->
                 requireAccepted(verified, List.of(message.getEffectReport().getNumber()));
+            case VALIDITY_REPORT ->
+                requireAccepted(verified, List.of(message.getValidityReport().getNumber()));
             case DELIVERY_REPORT ->
                 requireAccepted(verified, List.of(message.getDeliveryReport().getNumber()));
             case GRANT_REPORTS ->

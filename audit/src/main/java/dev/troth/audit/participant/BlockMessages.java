@@ -61,6 +61,7 @@ public final class BlockMessages {
                         CONFIRMED,
                         GRANT_REPORTS,
                         STAND_DOWN_CONFIRMED,
+                        VALIDITY_REPORT,
                         DELIVERY_REPORT -> TO_HOME;
                 case ABANDONED -> ABANDONMENT;
                 case CONTROL, PROBE, PROBE_ANSWER, PARTICIPANT_RETIRED, ADMITTED, KIND_NOT_SET -> NO_ROUND;

@@ -78,6 +78,10 @@ public final class EscrowEventCodec {
                 output.writeMessage(EscrowEvent.ABANDONED_FIELD_NUMBER, body);
             case PledgeEvent.Claimed(String instance) ->
                 output.writeString(EscrowEvent.EFFECT_CLAIMED_FIELD_NUMBER, instance);
+            case PledgeEvent.ValidityChanged(boolean isExpired) ->
+                output.writeFields(EscrowEvent.newBuilder()
+                        .setAcknowledgementExpired(isExpired)
+                        .build());
             case PledgeEvent.ConditionInvalidated _ ->
                 output.writeMessage(EscrowEvent.CONDITION_LOST_FIELD_NUMBER, ConditionLost.getDefaultInstance());
             case PledgeEvent.Noticed(NoticeIssued body) ->
@@ -108,6 +112,7 @@ public final class EscrowEventCodec {
             case DELIVERY_REPORTED -> new PledgeEvent.Delivered(event.getDeliveryReported());
             case ABANDONED -> new PledgeEvent.Abandoned(event.getAbandoned());
             case EFFECT_CLAIMED -> new PledgeEvent.Claimed(event.getEffectClaimed());
+            case ACKNOWLEDGEMENT_EXPIRED -> new PledgeEvent.ValidityChanged(event.getAcknowledgementExpired());
             case CONDITION_LOST -> new PledgeEvent.ConditionInvalidated();
             case NOTICE_ISSUED -> new PledgeEvent.Noticed(event.getNoticeIssued());
             default -> null;

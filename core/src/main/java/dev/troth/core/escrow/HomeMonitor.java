@@ -10,6 +10,7 @@ import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.probe.ProbeSchedule;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -110,7 +111,8 @@ final class HomeMonitor {
     }
 
     /** Sends the due probes, and passes each round's change to {@code recorder} until the work reaches {@code workLimit}. */
-    void fireTimers(long nowMillis, long workLimit, BiConsumer<Participation, ParticipationEvent> recorder) {
+    void fireTimers(
+            long nowMillis, Rules rules, long workLimit, BiConsumer<Participation, ParticipationEvent> recorder) {
         long work = 0;
         for (Map.Entry<String, Home> entry : homes.entrySet()) {
             String homeId = entry.getKey();
@@ -136,14 +138,14 @@ final class HomeMonitor {
                                 .build());
             }
             endMonitoring(homeId, home);
-            if (getProbeMillis(homeId, home) <= nowMillis) {
+            if (getProbeMillis(homeId, home, rules) <= nowMillis) {
                 probes.requestProbe(homeId);
             }
         }
     }
 
-    /** Returns when {@link #fireTimers} has work, given that the last block had the time {@code nowMillis}. */
-    long getNextTimerMillis(long nowMillis) {
+    /** Returns when {@link #fireTimers} has work, given that the last block had {@code nowMillis} and {@code rules}. */
+    long getNextTimerMillis(long nowMillis, Rules rules) {
         long nextMillis = TimerQueue.NEVER;
         for (Map.Entry<String, Home> entry : homes.entrySet()) {
             String homeId = entry.getKey();
@@ -157,7 +159,7 @@ final class HomeMonitor {
             if (!home.unmarked.isEmpty()) {
                 nextMillis = Math.min(nextMillis, Math.max(nowMillis, unreachableMillis));
             }
-            nextMillis = Math.min(nextMillis, getProbeMillis(homeId, home));
+            nextMillis = Math.min(nextMillis, getProbeMillis(homeId, home, rules));
         }
         return nextMillis;
     }
@@ -210,12 +212,12 @@ final class HomeMonitor {
                         overdueMillis + FAILOVER_MILLIS);
     }
 
-    private long getProbeMillis(String homeId, Home home) {
+    private long getProbeMillis(String homeId, Home home, Rules rules) {
         if (home.roundCountsByStart.isEmpty() || probes.getOverdueMillis(homeId) != TimerQueue.NEVER) {
             return TimerQueue.NEVER;
         }
         long lastMillis = probes.getAnsweredRequestMillis(homeId);
-        long maxIntervalMillis = home.marked.isEmpty() ? getMaxProbeIntervalMillis(homeId, home, lastMillis) : 0;
+        long maxIntervalMillis = home.marked.isEmpty() ? getMaxProbeIntervalMillis(homeId, home, lastMillis, rules) : 0;
         long probeMillis = ProbeSchedule.getNextProbeMillis(lastMillis, maxIntervalMillis);
         // The answer to a probe after a window's end releases that round's timer.
         long endMillis = Math.clamp(home.unmarked.getNextDueMillis(), lastMillis + 1, probeMillis);
@@ -223,7 +225,8 @@ final class HomeMonitor {
                 probeMillis, Math.ceilDiv(endMillis, WINDOW_PROBE_INTERVAL_MILLIS) * WINDOW_PROBE_INTERVAL_MILLIS);
     }
 
-    private long getMaxProbeIntervalMillis(String homeId, Home home, long lastMillis) {
+    private long getMaxProbeIntervalMillis(String homeId, Home home, long lastMillis, Rules rules) {
+        long roundTripMillis = rules.has(Feature.SLOW_LINK_PROBES) ? probes.getRoundTripMillis(homeId) : 0;
         long distanceMillis = Math.min(
                 lastMillis - Objects.requireNonNull(homeRows.get(homeId)).getLastOutcomeMillis(),
                 home.getNextStartMillis(lastMillis) - lastMillis);
@@ -232,7 +235,7 @@ final class HomeMonitor {
                 ? distanceMillis / PROBE_INTERVAL_DIVISOR
                 : Math.min(
                         Math.min(distanceMillis, lastMillis - startMillis) / PROBE_INTERVAL_DIVISOR,
-                        ProbeSchedule.getWindowIntervalMillis(lastMillis - startMillis));
+                        ProbeSchedule.getWindowIntervalMillis(lastMillis - startMillis, roundTripMillis));
     }
 
     private Home getHome(String roundId) {

@@ -108,6 +108,7 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
                 .setDeclineCause(details.getDeclineCause())
                 .setDeclineReason(details.getDeclineReason())
                 .setInstance(details.getInstance())
+                .setAcknowledgementExpired(details.getAcknowledgementExpired())
                 .setOtherProduct(isSet(PledgeField.OTHER_PRODUCT));
         if (details.getDeliveryVersion() > 0) {
             view.setDeliveredKwh(details.getDeliveredKwh()).setDeliveryVersion(details.getDeliveryVersion());

@@ -94,6 +94,7 @@ final class Dispatcher {
             deliverLocalMessages();
         }
         actors.escrow.declineDueEffects(StateMachine.DEFAULT_TIMER_WORK);
+        actors.escrow.expireAcknowledgements(StateMachine.DEFAULT_TIMER_WORK);
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
         if (input.isBehindStall()) {

@@ -100,6 +100,7 @@ final class InputPreparer {
                     ACTIVATED,
                     GRANT_REPORTS,
                     DELIVERY_REPORT,
+                    VALIDITY_REPORT,
                     PARTICIPANT_RETIRED,
                     STAND_DOWN_CONFIRMED -> true;
             case ANNOUNCE,

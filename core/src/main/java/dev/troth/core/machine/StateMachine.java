@@ -156,7 +156,7 @@ public final class StateMachine {
     public long getNextTimerMillis() {
         long warningMillis = Math.min(
                 actors.rounds.getWarnings().getNextTimerMillis(timeMillis),
-                actors.escrow.getNextMonitoringMillis(timeMillis));
+                actors.escrow.getNextMonitoringMillis(timeMillis, rules));
         return Math.min(
                 getNextProtocolTimerMillis(), Math.min(warningMillis, actors.escrow.getNextPruningMillis(rules)));
     }

@@ -105,7 +105,7 @@ public final class PeerProbes implements Freshness {
         return refresher;
     }
 
-    long getRoundTripMillis(String peerId) {
+    public long getRoundTripMillis(String peerId) {
         Peer peer = peers.get(peerId);
         return peer == null ? INITIAL_ROUND_TRIP_MILLIS : peer.getRoundTripMillis();
     }

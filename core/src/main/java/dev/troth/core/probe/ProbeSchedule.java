@@ -13,6 +13,9 @@ public final class ProbeSchedule {
 
     private static final long MIN_PROBE_INTERVAL_MILLIS = 1_000;
 
+    /** The interval, this round trip, the tolerance, a failover and the delay of a warning add up to less than 12 s. */
+    private static final long MAX_FAST_ROUND_TRIP_MILLIS = 800;
+
     private static final long LONG_WINDOW_MILLIS = 4 * 3_600_000;
 
     /** Later, an interval is at most this part of the time since that start. */
@@ -20,11 +23,17 @@ public final class ProbeSchedule {
 
     private ProbeSchedule() {}
 
-    /** Returns the longest interval at {@code elapsedMillis} after the last start, which may be negative. */
-    public static long getWindowIntervalMillis(long elapsedMillis) {
-        return elapsedMillis < LONG_WINDOW_MILLIS
+    /**
+     * Returns the longest interval at {@code elapsedMillis} after the last start, which may be negative. A long
+     * {@code roundTripMillis} lengthens the timeout, so it shortens the interval.
+     */
+    public static long getWindowIntervalMillis(long elapsedMillis, long roundTripMillis) {
+        if (elapsedMillis >= LONG_WINDOW_MILLIS) {
+            return elapsedMillis / WINDOW_PROBE_INTERVAL_DIVISOR;
+        }
+        return roundTripMillis <= MAX_FAST_ROUND_TRIP_MILLIS
                 ? WINDOW_PROBE_INTERVAL_MILLIS
-                : elapsedMillis / WINDOW_PROBE_INTERVAL_DIVISOR;
+                : WINDOW_PROBE_INTERVAL_MILLIS / 2;
     }
 
     /** Probes are due at multiples of a power of two seconds, so one block serves many peers. */

@@ -5,6 +5,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.AssuranceRow;
+import dev.troth.proto.ValidityReport;
 import dev.troth.proto.Warning;
 import java.util.BitSet;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What a finalized round knows about the acknowledgements and the owners of its effects, and what it has warned of. */
 final class Assurance {
     private final BitSet acknowledgedLate;
+    private final BitSet expired;
     private int unreportedCount;
     /** Indexes into the audience. */
     private BitSet unreachableOwners;
@@ -21,6 +23,7 @@ final class Assurance {
 
     Assurance(AssuranceRow row) {
         acknowledgedLate = PledgeSets.decode(row.getAcknowledgedLate());
+        expired = PledgeSets.decode(row.getExpired());
         unreportedCount = row.getUnreportedCount();
         unreachableOwners = PledgeSets.decode(row.getUnreachableOwners());
         warning = row.hasWarning() ? row.getWarning() : null;
@@ -34,6 +37,10 @@ final class Assurance {
     void recordReport(int index, boolean isLateAcknowledgement) {
         unreportedCount--;
         acknowledgedLate.set(index, isLateAcknowledgement);
+    }
+
+    void recordValidity(ValidityReport report) {
+        expired.set(report.getNumber() - 1, report.getExpired());
     }
 
     void recordUnreachableOwners(BitSet owners) {
@@ -51,7 +58,11 @@ final class Assurance {
 
     /** Returns false if no evaluation can find a reason to send a warning. */
     boolean mayWarn() {
-        return unreportedCount > 0 || !acknowledgedLate.isEmpty() || !unreachableOwners.isEmpty() || warning != null;
+        return unreportedCount > 0
+                || !acknowledgedLate.isEmpty()
+                || !expired.isEmpty()
+                || !unreachableOwners.isEmpty()
+                || warning != null;
     }
 
     @Nullable
@@ -59,11 +70,12 @@ final class Assurance {
         return warning;
     }
 
-    /** Returns the pledges whose acknowledgement arrived before the window's end, and that were not declined since. */
+    /** Returns the pledges whose acknowledgement arrived before the window's end, and that have neither expired nor been declined since. */
     BitSet selectAcknowledged(AcceptedPledges pledges) {
         return PledgeSets.select(
                 pledges.size(),
                 index -> !acknowledgedLate.get(index)
+                        && !expired.get(index)
                         && pledges.getState(index).getEffectResponse() == EFFECT_RESPONSE_ACKNOWLEDGED);
     }
 
@@ -76,6 +88,7 @@ final class Assurance {
     AssuranceRow toRow() {
         AssuranceRow.Builder row = AssuranceRow.newBuilder()
                 .setUnreportedCount(unreportedCount)
+                .setExpired(PledgeSets.encode(expired))
                 .setUnreachableOwners(PledgeSets.encode(unreachableOwners))
                 .setAcknowledgedLate(PledgeSets.encode(acknowledgedLate));
         return (warning == null ? row : row.setWarning(warning)).build();

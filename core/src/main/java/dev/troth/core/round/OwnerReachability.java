@@ -140,7 +140,9 @@ final class OwnerReachability {
             return ProbeSchedule.getNextProbeMillis(lastMillis, /* maxIntervalMillis= */ 0);
         }
         long probeMillis = ProbeSchedule.getNextProbeMillis(
-                lastMillis, ProbeSchedule.getWindowIntervalMillis(lastMillis - owner.getLastStartMillis()));
+                lastMillis,
+                ProbeSchedule.getWindowIntervalMillis(
+                        lastMillis - owner.getLastStartMillis(), probes.getRoundTripMillis(ownerId)));
         return Math.max(nowMillis, probeMillis) < owner.getLastEndMillis() ? probeMillis : TimerQueue.NEVER;
     }
 

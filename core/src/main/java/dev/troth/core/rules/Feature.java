@@ -162,6 +162,8 @@ public enum Feature {
     WARNINGS(4),
     /** A home probes the owners of the effects that it finalizes, and assures none of an unreachable or retired owner. */
     OWNER_MONITORING(5),
+    /** An acknowledgement can have {@code valid_for}, and a home assures no effect whose acknowledgement has expired. */
+    ACKNOWLEDGEMENT_EXPIRY(5),
     /** While a notice waits for a standby call, the effects that it would cancel have a warning. */
     STANDBY_WAIT_WARNINGS(5),
     /** A deferred effect does not time out while its activation awaits only the answers of owners that are not overdue. */
@@ -170,6 +172,8 @@ public enum Feature {
     UNSUPPORTIVE_RETIRED_OWNERS(5),
     /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} is running. */
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
+    /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */
+    SLOW_LINK_PROBES(5),
     /** A response follows its effect's due timers, and an outage until the window's end skips no stand-down. */
     CHECKED_DEADLINES(5),
     /** A default audience omits the members that are not known to have warnings. */
@@ -238,5 +242,9 @@ public enum Feature {
 
     Feature(int firstVersion) {
         this.firstVersion = firstVersion;
+    }
+
+    public int getFirstVersion() {
+        return firstVersion;
     }
 }

@@ -48,6 +48,7 @@ public enum Table {
     MONITORED_OWNERS_OF_ROUND(0x19),
     STAND_DOWN_TIMER(0x1C),
     ACKNOWLEDGEMENT_TIMER(0x1D),
+    VALIDITY_TIMER(0x1E),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

@@ -142,6 +142,10 @@ public final class Validation {
         if (!request.getInstance().isEmpty() && request.getResponse() != EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED) {
             throw new InvalidFieldException("instance", "requires response=ACKNOWLEDGED");
         }
+        FieldChecks.checkRange("valid_for", request.getValidForMillis(), 0, Limits.MAX_WINDOW_MILLIS);
+        if (request.getValidForMillis() != 0 && request.getResponse() != EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED) {
+            throw new InvalidFieldException("valid_for", "requires response=ACKNOWLEDGED");
+        }
         checkText("reason", request.getReason());
     }
 

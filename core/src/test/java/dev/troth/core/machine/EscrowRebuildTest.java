@@ -32,6 +32,11 @@ class EscrowRebuildTest {
         var derating = new RandomGrantTest.Workload(28);
         derating.runAndCheck();
         derating.east.events.forEach(event -> observed.add(getKind(event)));
+        var expiry = new AcknowledgementExpiryTest();
+        expiry.claimEffect();
+        expiry.federation.runFor(20_000);
+        expiry.federation.storeCheckpoints();
+        expiry.federation.getOrganization("east").events.forEach(event -> observed.add(getKind(event)));
         for (long seed = 0; seed < 40; seed++) {
             var workload = new ContingencyWorkload(seed);
             if (seed >= 10) {

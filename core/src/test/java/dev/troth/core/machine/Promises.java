@@ -264,6 +264,8 @@ final class Promises {
                 .clearWithdrawalRefusal()
                 .clearEffectIssued()
                 .clearLate()
+                .clearInstance()
+                .clearAcknowledgementExpired()
                 .build();
     }
 

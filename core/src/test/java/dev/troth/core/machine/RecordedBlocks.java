@@ -14,6 +14,7 @@ import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.CommandBatch;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.MessageBatch;
 import java.util.ArrayList;
@@ -30,8 +31,8 @@ final class RecordedBlocks {
         this.organizationId = organizationId;
     }
 
-    void addBlock(Rules rules, List<Delivery> deliveries, BlockOutput output) {
-        Block.Builder inputs = Block.newBuilder();
+    void addBlock(Rules rules, List<Delivery> deliveries, List<CommandBatch> batches, BlockOutput output) {
+        Block.Builder inputs = Block.newBuilder().addAllCommandBatches(batches);
         for (Delivery delivery : deliveries) {
             inputs.addSlicesBuilder()
                     .setSender(delivery.sender())

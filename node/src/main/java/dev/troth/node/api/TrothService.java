@@ -386,6 +386,9 @@ public final class TrothService {
         if (!request.getInstance().isEmpty() && predatesContingencies()) {
             return refuseUntilActivation("instance");
         }
+        if (request.getValidForMillis() != 0 && lacksFeature(Feature.ACKNOWLEDGEMENT_EXPIRY)) {
+            return refuseUntilActivation("valid_for", Feature.ACKNOWLEDGEMENT_EXPIRY);
+        }
         return commands.execute(caller, Permission.RESPOND, Command.newBuilder().setRespondToEffect(request))
                 .thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
     }
@@ -415,22 +418,31 @@ public final class TrothService {
 
     /** An older block would ignore the command or the field. */
     private boolean predatesContingencies() {
+        return lacksFeature(Feature.CONTINGENCIES);
+    }
+
+    private boolean lacksFeature(Feature feature) {
         ChainState chain = replica.getHistory().getChainState();
-        return chain != null && !chain.getRules().has(Feature.CONTINGENCIES);
+        return chain != null && !chain.getRules().has(feature);
+    }
+
+    private <T> CompletableFuture<T> refuseUntilActivation(String subject) {
+        return refuseUntilActivation(subject, Feature.CONTINGENCIES);
     }
 
     /** The refusal is definite only after a linearizable read, because this replica may lag behind the activation. */
-    private <T> CompletableFuture<T> refuseUntilActivation(String subject) {
+    private <T> CompletableFuture<T> refuseUntilActivation(String subject, Feature feature) {
+        String version = "rules version " + feature.getFirstVersion();
         return replica.read(false, _ -> true)
                 .thenCompose(_ -> CompletableFuture.failedFuture(
-                        predatesContingencies()
+                        lacksFeature(feature)
                                 ? ApiErrors.createException(
                                         ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-                                        subject
-                                                + " needs rules version 4; this organization has not activated that version yet")
+                                        subject + " needs " + version
+                                                + "; this organization has not activated that version yet")
                                 : ApiErrors.createException(
                                         ErrorCode.ERROR_CODE_UNAVAILABLE,
-                                        "rules version 4 became active during the request")));
+                                        version + " became active during the request")));
     }
 
     public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {

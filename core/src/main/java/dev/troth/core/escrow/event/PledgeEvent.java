@@ -41,5 +41,7 @@ public sealed interface PledgeEvent {
 
     record Claimed(String instance) implements PledgeEvent {}
 
+    record ValidityChanged(boolean isExpired) implements PledgeEvent {}
+
     record Abandoned(PledgeAbandoned body) implements PledgeEvent {}
 }
