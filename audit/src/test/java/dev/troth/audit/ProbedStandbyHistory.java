@@ -5,28 +5,45 @@ import dev.troth.proto.Command;
 
 /** A plant trips long after the decision, so the home probes the standby's owner before the call and the notice. */
 public final class ProbedStandbyHistory extends ScriptedHistory {
-    public ProbedStandbyHistory() {
-        this(/* hasSpareStandby= */ false);
+    /** The standby of the round. */
+    public enum Variant {
+        SINGLE,
+        /** A second pledge stays callable until the history ends. */
+        SPARE,
+        /** The round has rules version 5 and no {@code max_kw}, and the pledge has a condition. */
+        CONDITIONAL,
+        /** The pledge does not fit {@code max_kw} beside a second plant, so it is not called and no probe is sent. */
+        OVERSIZED
     }
 
-    /** @param hasSpareStandby whether a second standby pledge stays callable until the history ends */
-    public ProbedStandbyHistory(boolean hasSpareStandby) {
-        super(Rules.VERSION_4, _ -> {});
+    public ProbedStandbyHistory() {
+        this(Variant.SINGLE);
+    }
+
+    public ProbedStandbyHistory(Variant variant) {
+        super(variant == Variant.CONDITIONAL ? Rules.NEWEST : Rules.VERSION_4, _ -> {});
+        boolean hasSpareStandby = variant == Variant.SPARE;
         for (ScriptedOrganization organization : organizations) {
             organization.start(getFederation(), timeMillis);
             execute(organization, createResource("plant"));
         }
         Command.Builder round = createRound("a:peak", 40, 10_000);
-        round.getOpenRoundBuilder().getTermsBuilder().setMaxKw(50).setStandbyKw(hasSpareStandby ? 80 : 40);
+        round.getOpenRoundBuilder()
+                .getTermsBuilder()
+                .setCapKw(50)
+                .setMaxKw(variant == Variant.CONDITIONAL ? 0 : 50)
+                .setStandbyKw(hasSpareStandby ? 80 : 40);
         execute(a, round);
         deliverMessages();
-        execute(b, createPledge("a:peak", "tripped", createTerms("b:plant", 40)));
-        execute(
-                c,
-                createPledge(
-                        "a:peak",
-                        "standby",
-                        createTerms("c:plant", 40).setPricePerMwh(9).setStandby(true)));
+        execute(b, createPledge("a:peak", "tripped", createTerms("b:plant", variant == Variant.OVERSIZED ? 20 : 40)));
+        if (variant == Variant.OVERSIZED) {
+            execute(b, createPledge("a:peak", "running", createTerms("b:plant", 20)));
+        }
+        var standby = createTerms("c:plant", 40).setPricePerMwh(9).setStandby(true);
+        if (variant == Variant.CONDITIONAL) {
+            standby.getConditionBuilder().setTotalAtLeastKw(40);
+        }
+        execute(c, createPledge("a:peak", "standby", standby));
         if (hasSpareStandby) {
             execute(
                     a,

@@ -32,8 +32,7 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
             long declineHeight = round.cancellationHeights.getOrDefault(round.replacedIds.get(pledgeId), reportHeight);
             // A notice is timer work, which a busy block leaves to later ones.
             long firstHeight = round.timeoutHeights.getOrDefault(pledgeId, Math.max(declineHeight, decision.height()));
-            long lastHeight =
-                    home.log().findTimerCompletionHeight(Math.max(firstHeight, round.getProbeWaitEndHeight()));
+            long lastHeight = findLastNoticeHeight(round, firstHeight);
             if (lastHeight <= home.end().getHeight()
                     && round.notices.stream()
                             .noneMatch(notice -> notice.height() >= firstHeight && notice.height() <= lastHeight)) {
@@ -61,6 +60,15 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
                     "round " + roundId + " is settled, and the effect of pledge " + pledgeId
                             + " is neither issued nor cancelled"));
         }
+    }
+
+    /** An answer can become stale during a timer backlog, so only a call in a block without one ends the wait. */
+    private long findLastNoticeHeight(HomeRound round, long firstHeight) {
+        return round.answeredCallHeights.tailSet(firstHeight).stream()
+                .filter(height -> home.log().findTimerCompletionHeight(height) == height)
+                .findFirst()
+                .orElseGet(() ->
+                        home.log().findTimerCompletionHeight(Math.max(firstHeight, round.getProbeWaitEndHeight())));
     }
 
     private void checkNotices(String roundId, HomeRound round, String memberId) {

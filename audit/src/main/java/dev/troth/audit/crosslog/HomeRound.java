@@ -2,12 +2,14 @@ package dev.troth.audit.crosslog;
 
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.core.actor.EffectResponses;
+import dev.troth.core.probe.LoggedFreshness;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Notice;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundOpened;
 import dev.troth.proto.StandbyCall;
@@ -18,7 +20,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** What a round's home has logged about it. */
 final class HomeRound {
@@ -28,7 +32,7 @@ final class HomeRound {
     /** The outcome of one pledge. */
     record Resolution(long committedKw, boolean deferred) {}
 
-    private record AcceptedOffer(String pledgeId, long kw) {}
+    private record AcceptedOffer(String pledgeId, long kw, boolean isConditional) {}
 
     /** {@code height} is that of the home's block that sent it. */
     record SentNotice(long remainingKw, List<String> lostPledgeIds, long height) {}
@@ -62,15 +66,21 @@ final class HomeRound {
     final List<SentNotice> notices = new ArrayList<>();
     boolean settled;
 
-    private final boolean probesBeforeCalls;
+    /** The heights of the calls at which no owner's answer was outstanding, so that their notices had nothing to await. */
+    final NavigableSet<Long> answeredCallHeights = new TreeSet<>();
+
+    private final String homeId;
+    private final boolean confirmsFirmPledges;
+    private boolean probesBeforeCalls;
     /** The retained pledges that are not called, released or declined. */
     private final Set<String> callableIds = new HashSet<>();
 
     private long standbyEndHeight;
 
-    HomeRound(RoundOpened opened) {
-        probesBeforeCalls =
-                opened.getTerms().getMaxKw() != 0 && opened.getTerms().getConfirmFirmPledges();
+    HomeRound(String homeId, RoundOpened opened) {
+        this.homeId = homeId;
+        confirmsFirmPledges = opened.getTerms().getConfirmFirmPledges();
+        probesBeforeCalls = opened.getTerms().getMaxKw() != 0 && confirmsFirmPledges;
         rules = Rules.decode(opened.getRulesVersion());
         audience = opened.getAudienceList();
     }
@@ -86,12 +96,13 @@ final class HomeRound {
         return callableIds.isEmpty() ? standbyEndHeight : Long.MAX_VALUE;
     }
 
-    void applyEvent(RoundEvent event, long height) {
+    void applyEvent(RoundEvent event, long height, long timeMillis) {
         if (event.getOfferAnswered().hasNumber()) {
             Offer offer = event.getOfferAnswered().getOffer();
             offers.add(new AcceptedOffer(
                     Identifiers.join(event.getCause().getSender(), offer.getName()),
-                    offer.getTerms().getKw()));
+                    offer.getTerms().getKw(),
+                    offer.getTerms().hasCondition()));
             if (!offer.getTerms().getReplaces().isEmpty()) {
                 replacedIds.put(offers.getLast().pledgeId(), offer.getTerms().getReplaces());
             }
@@ -110,6 +121,13 @@ final class HomeRound {
                         .put(pledgeId, new Resolution(call.getCalledKw(position), /* deferred= */ false));
                 callHeights.put(pledgeId, height);
                 endStandby(pledgeId, height);
+            }
+            var freshness = new LoggedFreshness(homeId, event.getFreshnessList(), timeMillis);
+            if (event.getFreshnessList().stream().noneMatch(PeerFreshness::getOverdue)
+                    && callableIds.stream()
+                            .allMatch(
+                                    id -> freshness.isFresh(Identifiers.getOrganizationId(id), /* readyMillis= */ 0))) {
+                answeredCallHeights.add(height);
             }
         } else if (event.hasStandbyReleased()) {
             event.getStandbyReleased().getNumbersList().forEach(number -> endStandby(getPledgeId(number), height));
@@ -140,6 +158,9 @@ final class HomeRound {
             if (outcome.disposition() == Disposition.DISPOSITION_STANDBY) {
                 retainedIds.add(getPledgeId(outcome.number()));
                 callableIds.add(getPledgeId(outcome.number()));
+                // Blocks of version 5 also probe before a conditional call, in rounds of version 4 too.
+                probesBeforeCalls |=
+                        confirmsFirmPledges && offers.get(outcome.number() - 1).isConditional();
             }
             pledges.put(
                     getPledgeId(outcome.number()),

@@ -145,9 +145,11 @@ public final class OrganizationLog {
         if (event.getOrganization().hasGenesis()) {
             organizationId = event.getOrganization().getGenesis().getOrganizationId();
         } else if (event.getRound().hasOpened()) {
-            homeRounds.put(actorId, new HomeRound(event.getRound().getOpened()));
+            homeRounds.put(
+                    actorId, new HomeRound(organizationId, event.getRound().getOpened()));
         } else if (event.hasRound()) {
-            Objects.requireNonNull(homeRounds.get(actorId)).applyEvent(event.getRound(), event.getHeight());
+            Objects.requireNonNull(homeRounds.get(actorId))
+                    .applyEvent(event.getRound(), event.getHeight(), event.getTimeMillis());
         } else if (event.getParticipation().hasAnnounced()) {
             windowsByRound.put(actorId, event.getParticipation().getAnnounced().getWindow());
             rulesByRound.put(actorId, Rules.decode(event.getParticipation().getRulesVersion()));

@@ -45,6 +45,20 @@ abstract class AuditScenario {
         assertThat(pendingCount).isPositive();
     }
 
+    /** Removes every notice from the logs. Returns a list to which the next audit adds the heights of the removed events. */
+    List<Long> withholdNotices() {
+        List<Long> noticeHeights = new ArrayList<>();
+        for (String organizationId : List.of("a", "b", "c")) {
+            faults.put(organizationId, event -> {
+                if (event.getRound().hasNoticeSent() || event.getParticipation().hasNoticeReceived()) {
+                    noticeHeights.add(event.getHeight());
+                    event.clearKind();
+                }
+            });
+        }
+        return noticeHeights;
+    }
+
     void assertViolation(Promise promise, String description) throws VerificationException {
         assertThat(runAudit().violations()).singleElement().satisfies(violation -> {
             assertThat(violation.promise()).isEqualTo(promise);
