@@ -37,11 +37,28 @@ A search for each trial would repeat work. But the pass is determined by one sel
 - **Claims do not fit into the same pass.** Releasing a pledge "while its claim is over its limit" leaves a set that is not maximal. So the cheapest valid selection is found with the claims as
   constraints, and the packing then starts from it.
   That leaves a gap. With a contested claim and a cap above the target, a price changes which pledges the packing keeps, and so the excess that a divisible pledge absorbs. In 2 of 500,000 random rounds,
-  raising a price gained 1 kW. Calling only the cheapest valid selection there would close it, but would stop at the target although the cap has room. It stays open, with an expected-failure test in `MeritSelectorTest`.
+  raising a price gained 1 kW. Calling only the cheapest valid selection there would close it, but would stop at the target although the cap has room.
   The same gap can call a dearer pledge of a resource in place of a cheaper one: the cheapest valid selection needs the dearer one, but the pass stops before it reaches that selection.
-  A second model's enumeration found it in 304 of 644,000 rounds of up to 8 pledges, all with a contested claim and a cap above the target. `MeritOrderTest` has an expected-failure test.
+  A second model's enumeration found it in 304 of 644,000 rounds of up to 8 pledges, all with a contested claim and a cap above the target. [The next section](#contested-claims) closes it.
 - I expected the depth-first search to be useless at 300 pledges. It is exact on nearly all random rounds, because the surplus above the target is small after the first descent, and few subsets fit into it.
 - Tables of 12 pledges of up to 1 TW used up the steps of the bisection for the smallest total. Such rounds now skip the table.
+
+## Contested claims
+
+The gap came from packing the claims first, around a selection that depends on prices, and then running the pass. `MeritSelection.trimAndPack` reverses the order. The pass starts from all candidates, and
+stops when an upper bound of every packing fits the cap. The bound counts a claim at no more than its largest fitting sum, which no price changes. The rest is packed cheapest first.
+
+Both consequences follow. A pledge that the pass visited and kept is in every remaining valid selection, so nothing replaces it. One that it did not visit is subject only to the packing, which is the greatest in the order of price.
+A higher price moves a pledge to a visit at which more remains, or later in the packing. A contested pledge is released whenever it can be, like a dependent one, or being lowered by the pass would gain over losing the packing.
+
+| Option | Objection |
+| --- | --- |
+| Call only the cheapest valid selection | One contested claim would make a round stop at its target, however large the cap |
+| Pack cheapest first, then run the pass | A cheap pledge that the pass releases still excludes its sibling |
+| Use the new order with cap = target too | A packing of the cheapest and the dearest can beat one of a middle price, which raises the highest called price |
+
+**Cost.** The bound can exceed what the packing uses, so a round can release a pledge that would have fitted the cap. It adds a subset sum for each contested claim and one packing search, which are charged.
+`SelectionOracle` enumerates the new definition, and now also tests the exchange of every two pledges, including those that lost their claim. The promise check tests only that exchange in such rounds.
 
 ## Activation
 

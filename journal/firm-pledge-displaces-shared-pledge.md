@@ -16,6 +16,12 @@ was admitted, and the round that needed the 45 MW aborted. With the two in the o
 
 The admission of a *shared* pledge keeps the order of arrival. It can refuse to raise the 45 MW beside the 10 MW, which the documented sum allows, and it displaces nothing.
 
-**Tests.** `ProtectedClaimTest`, `ProtectedClaimsTest` against brute force, and `EscrowOracle` in the random scenarios. The remaining refusal is `ProtectedClaimsTest.protectsAllUnreservedKwIfMoreThan64SumsFit`.
+**Tests.** `ProtectedClaimTest`, `ProtectedClaimsTest` against brute force, and `EscrowOracle` in the random scenarios.
 
 **Cost** (argued, not measured). A firm pledge searches each competing claim that has several pledges and does not fit whole, in at most 128 x 64 steps. The block's work budget is charged for that.
+
+## Above 64 sums
+
+Seven pledges could exceed that bound. Admission now continues with a bit set of all sums, in units of the amounts' greatest common divisor, if the pledges times the free units are at most 2^24:
+160 pledges on 100 MW, or 16 on 1 GW. That is at most about 1 ms, which the block's work budget is charged. Subset sum is NP-hard and any agent can send the command, so a bound remains.
+Beyond it, `ProtectedClaimsTest.protectsAllUnreservedKwIfTheTableOfSumsIsTooLarge` shows the refusal. `EscrowOracle` no longer has an exception for it.

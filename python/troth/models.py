@@ -227,6 +227,7 @@ class Round(RoundTerms, total=False):
     abandoned_by: list[str]
     retired_participants: list[str]
     omitted_organizations: list[str]
+    unannounced_organizations: list[str]
     stand_down: StandDown
     stand_down_unconfirmed: list[str]
     available_standby_kw: int

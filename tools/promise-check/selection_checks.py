@@ -15,12 +15,15 @@ def solve_without(members: dict[str, Member], excluded_ids: Iterable[str]) -> di
     return solve_conditions({key: members[key] for key in members.keys() - excluded_ids})
 
 
+def solve_fitting(history: History, outcome: dict) -> dict[str, Member]:
+    """Solves the pledges that alone fit their claim's limit."""
+    limits, active = ClaimLimits(history, outcome), create_members(history, outcome, ("WITHDRAWN", "DECLINED"))
+    return solve_conditions({key: each for key, each in active.items() if not limits.list_contested_ids({key: each})})
+
+
 def list_selections(history: History, outcome: dict) -> list[dict[str, Member]]:
     """Returns the sets whose conditions hold and whose claims fit, in order of preference."""
-    limits, active = ClaimLimits(history, outcome), create_members(history, outcome, ("WITHDRAWN", "DECLINED"))
-    members = solve_conditions(
-        {key: each for key, each in active.items() if not limits.list_contested_ids({key: each})}
-    )
+    limits, members = ClaimLimits(history, outcome), solve_fitting(history, outcome)
     contested_ids = sorted(
         limits.list_contested_ids(members), key=lambda key: history.listed_pledges[key].get("price_per_mwh", 0)
     )

@@ -138,7 +138,7 @@ final class OutcomeChecker {
         if (!oracle.solve(committed, solver::getCalledKw).equals(committed)) {
             violations.add(CAP, "round %s called amounts at which a committed condition is false", round.id);
         }
-        if (holdingKw <= terms.getCapKw() && committedKw < holdingKw) {
+        if (holdingKw <= terms.getCapKw() && committedKw < holdingKw && !trimsBeforePacking()) {
             violations.add(CAP, "round %s called %d of %d kW that fit its cap_kw", round.id, committedKw, holdingKw);
         }
         // In general the selection is a bounded search. Without conditions or missing votes it is locally minimal.
@@ -169,9 +169,18 @@ final class OutcomeChecker {
                 : closing.createSearch(claim -> claim.grantedKw)
                         .createOracle(confirmed)
                         .findViolation(holding, calledKw)
-                        .or(() -> fitsCap
+                        .or(() -> fitsCap && !trimsBeforePacking()
                                 ? firstPass.describeDifference(holding, solver::getCalledKw)
                                 : Optional.empty());
+    }
+
+    /** Returns whether the pass starts from all candidates, and not from the selected ones. {@link SelectionOracle} judges that. */
+    private boolean trimsBeforePacking() {
+        ClosingModel closing = round.closing;
+        return closing != null
+                && round.blockVersion.includesVersion5()
+                && terms.getCapKw() > terms.getTargetKw()
+                && closing.createSearch(claim -> claim.grantedKw).isContested();
     }
 
     private boolean isReducible(int index, long committedKw) {

@@ -1,5 +1,6 @@
 package dev.troth.checker;
 
+import java.util.TreeSet;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
@@ -120,11 +121,22 @@ public final class SelectionOracle {
      * @param calledKw by index
      */
     public Optional<String> findViolation(BitSet selected, long[] calledKw) {
-        if (!isDecidable()) {
-            return findCheaperSubstitute(selected, calledKw);
+        Optional<String> substitute = findCheaperSubstitute(calledKw);
+        if (substitute.isPresent() || !isDecidable()) {
+            return substitute;
         }
         long capKw = Math.max(terms.getCapKw(), findSmallestTotalKw());
         Predicate<long[]> hasValidSelection = boundsKw -> findSmallestTotalKw(boundsKw) <= capKw;
+        if (!contested.isEmpty()
+                && conditions.getTotalKw(candidates) > capKw
+                && capKw == terms.getCapKw()
+                && capKw > terms.getTargetKw()) {
+            long[] expectedKw = packClaims(lowerCandidates(hasValidSelection));
+            return Arrays.equals(expectedKw, calledKw)
+                    ? Optional.empty()
+                    : Optional.of("called %s kW of contested claims, but the merit order calls %s kW"
+                            .formatted(Arrays.toString(calledKw), Arrays.toString(expectedKw)));
+        }
         if (selections != null && conditions.getTotalKw(candidates) > terms.getCapKw()) {
             int[] order = MeritOrderOracle.sortMostExpensiveFirst(offers, conditions, candidates);
             long[] cheapestKw = selections.stream()
@@ -145,9 +157,91 @@ public final class SelectionOracle {
         return expected.describeDifference(selected, index -> calledKw[index]);
     }
 
-    /** Tests one consequence of the definition, in a round that is too large for the definition itself. */
-    private Optional<String> findCheaperSubstitute(BitSet selected, long[] calledKw) {
-        int[] order = MeritOrderOracle.sortMostExpensiveFirst(offers, conditions, selected);
+    /** Runs the pass on all candidates, and counts each contested claim at no more than its largest sum that fits. */
+    private long[] lowerCandidates(Predicate<long[]> hasValidSelection) {
+        long[] boundsKw = listOfferedKw(candidates);
+        for (int index : MeritOrderOracle.sortMostExpensiveFirst(offers, conditions, candidates)) {
+            long[] trialKw = boundsKw.clone();
+            if (boundsKw[index] == 0 || computeUpperBoundKw(boundsKw) <= terms.getCapKw()) {
+                continue;
+            }
+            trialKw[index] = getMinKw(index);
+            boolean prefersLowering = computeUpperBoundKw(trialKw) <= terms.getCapKw()
+                    && conditions.holdsAtTotal(index, terms.getTargetKw())
+                    && !isContested(index);
+            trialKw[index] = 0;
+            if (prefersLowering || !hasValidSelection.test(trialKw)) {
+                trialKw[index] = boundsKw[index];
+                while (trialKw[index] > getMinKw(index) && computeUpperBoundKw(trialKw) > terms.getCapKw()) {
+                    trialKw[index]--;
+                    if (!hasValidSelection.test(trialKw)) {
+                        trialKw[index]++;
+                        break;
+                    }
+                }
+            }
+            boundsKw = solveAmounts(trialKw);
+        }
+        return boundsKw;
+    }
+
+    private long computeUpperBoundKw(long[] boundsKw) {
+        long totalKw = sumKw(boundsKw);
+        for (Claim claim : contested) {
+            var sumsKw = new TreeSet<>(List.of(0L));
+            claim.pledges().stream()
+                    .filter(index -> candidates.get(index) && conditions.addsToTotal(index))
+                    .forEach(index -> sumsKw.addAll(
+                            sumsKw.stream().map(kw -> kw + getTerms(index).getKw()).toList()));
+            long claimKw = conditions.getTotalKw(claim.pledges(), index -> boundsKw[index]);
+            totalKw -= Math.max(0, claimKw - sumsKw.headSet(claim.limitKw(), true).last());
+        }
+        return totalKw;
+    }
+
+    /** Returns the valid subset that keeps the cheapest contested pledges. Those of another product come last. */
+    private long[] packClaims(long[] boundsKw) {
+        List<Integer> order = new ArrayList<>();
+        Arrays.stream(MeritOrderOracle.sortMostExpensiveFirst(offers, conditions, candidates))
+                .forEach(order::addFirst);
+        candidates.stream().filter(index -> !conditions.addsToTotal(index)).forEach(order::add);
+        order.removeIf(index -> boundsKw[index] == 0 || !isContested(index));
+        return findPacking(boundsKw, order, 0).orElseThrow();
+    }
+
+    private Optional<long[]> findPacking(long[] boundsKw, List<Integer> order, int position) {
+        long[] holdingKw = solveAmounts(boundsKw);
+        var kept = new BitSet();
+        order.subList(0, position).stream().filter(index -> boundsKw[index] > 0).forEach(kept::set);
+        if (!isValid(holdingKw) || kept.stream().anyMatch(index -> holdingKw[index] == 0) || !fitsClaims(kept)) {
+            return Optional.empty();
+        }
+        if (position == order.size()) {
+            return Optional.of(holdingKw);
+        }
+        long[] droppedKw = boundsKw.clone();
+        droppedKw[order.get(position)] = 0;
+        return findPacking(boundsKw, order, position + 1).or(() -> findPacking(droppedKw, order, position + 1));
+    }
+
+    private long[] solveAmounts(long[] amountsKw) {
+        long[] holdingKw = new long[amountsKw.length];
+        conditions.solve(selectCalled(amountsKw), index -> amountsKw[index]).stream()
+                .forEach(index -> holdingKw[index] = amountsKw[index]);
+        return holdingKw;
+    }
+
+    private boolean isContested(int index) {
+        return contested.stream().anyMatch(claim -> claim.pledges().get(index));
+    }
+
+    private boolean fitsClaims(BitSet members) {
+        return contested.stream().allMatch(claim -> fits(claim, members));
+    }
+
+    /** Tests one consequence of the definition, which needs no enumeration. */
+    private Optional<String> findCheaperSubstitute(long[] calledKw) {
+        int[] order = MeritOrderOracle.sortMostExpensiveFirst(offers, conditions, candidates);
         long capKw = Math.max(terms.getCapKw(), sumKw(calledKw));
         for (int dearer = 0; dearer < order.length; dearer++) {
             for (int cheaper = dearer + 1; cheaper < order.length && calledKw[order[dearer]] > 0; cheaper++) {
@@ -161,7 +255,7 @@ public final class SelectionOracle {
                         getMinKw(order[cheaper]),
                         getTerms(order[cheaper]).getKw());
                 long totalKw = sumKw(exchangedKw);
-                if (totalKw >= terms.getTargetKw() && totalKw <= capKw && isValid(exchangedKw)) {
+                if (totalKw >= terms.getTargetKw() && totalKw <= capKw && isValid(exchangedKw) && fitsClaims(selectCalled(exchangedKw))) {
                     return Optional.of("called number %d, which the cheaper number %d could replace"
                             .formatted(order[dearer] + 1, order[cheaper] + 1));
                 }

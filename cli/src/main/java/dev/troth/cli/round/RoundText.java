@@ -59,6 +59,10 @@ public final class RoundText {
             line.append("; not in the audience, because not known to have rules version 4: "
                     + String.join(", ", round.getOmittedOrganizationsList()));
         }
+        if (round.getUnannouncedOrganizationsCount() > 0) {
+            line.append("; cannot pledge yet, because unreachable or without memory for more rounds: "
+                    + String.join(", ", round.getUnannouncedOrganizationsList()));
+        }
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));
         }

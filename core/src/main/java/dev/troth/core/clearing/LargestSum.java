@@ -7,7 +7,7 @@ import java.util.Arrays;
  * or removing the amounts around its end can make. Two sorted lists share those amounts, so {@code n} of them cost at most
  * about {@code 2^(n/2)} steps, whatever their magnitude. Part of the rules, like {@link PackingSearch}.
  */
-final class LargestSum {
+public final class LargestSum {
     private static final int MAX_LIST_LENGTH = 1 << 17;
 
     private long stepCount;
@@ -51,7 +51,7 @@ final class LargestSum {
         return stepCount;
     }
 
-    static long computeGcd(long first, long second) {
+    public static long computeGcd(long first, long second) {
         return second == 0 ? first : computeGcd(second, first % second);
     }
 

@@ -1,5 +1,7 @@
 package dev.troth.core.clearing;
 
+import java.util.Optional;
+import java.util.ArrayList;
 import dev.troth.core.clearing.FitSearch.Result;
 import dev.troth.core.clearing.PackingSearch.Group;
 import dev.troth.core.rules.Rules;
@@ -39,6 +41,7 @@ public final class MeritSelection {
 
     private final ConditionGraph graph;
     private final RoundTerms terms;
+    private final BitSet candidates;
     private final BitSet packed;
     private final BitSet confirmed;
     private final FitProblem problem;
@@ -54,6 +57,7 @@ public final class MeritSelection {
             BitSet confirmed) {
         this.graph = graph;
         this.terms = terms;
+        this.candidates = candidates;
         this.packed = packed;
         this.confirmed = confirmed;
         BitSet members = PledgeSets.intersect(candidates, confirmed);
@@ -116,26 +120,86 @@ public final class MeritSelection {
      * @param members a superset of {@code cheapest} whose conditions hold
      */
     public Selection trimToCap(BitSet members, Cheapest cheapest) {
-        stepCount += 4 * graph.getSize();
-        var called = new FixedPoint(graph, members, graph::getPledgedKw);
+        return createSelection(lowerToCap(members, List.of(), cheapest));
+    }
+
+    /**
+     * Lowers all candidates toward {@code cheapest} until every packing of the claims fits the cap, and then packs them,
+     * the cheapest pledge first. Packing first would let a pledge that the cap releases exclude a cheaper replacement.
+     *
+     * @return empty if the cap leaves no room above the target, so that only {@code cheapest} is in merit order, or if the
+     *     search ran out of steps
+     */
+    public Optional<Selection> trimAndPack(Cheapest cheapest) {
+        if (terms.getCapKw() == terms.getTargetKw() || cheapest.capKw > terms.getCapKw()) {
+            return Optional.empty();
+        }
+        FixedPoint called = lowerToCap(candidates, problem.groups(), cheapest);
+        List<Group> groups = listUnloweredGroups(called);
+        var grouped = new BitSet();
+        groups.forEach(group -> group.pledgeIndexes().forEach(grouped::set));
+        int[] mostExpensiveFirst = MeritOrder.sortMostExpensiveFirst(graph, grouped);
+        int[] order = IntStream.concat(
+                        IntStream.range(0, mostExpensiveFirst.length)
+                                .map(position -> mostExpensiveFirst[mostExpensiveFirst.length - 1 - position]),
+                        grouped.stream().filter(index -> !graph.addsToTotal(index)))
+                .toArray();
+        var state = new PackingState(
+                graph, terms.getTargetKw(), called.getMembers(), confirmed, groups, graph::getPledgedKw, called::getCalledKw);
+        PackingSearch.Result packing = new PackingSearch(graph, state, _ -> true).search(order);
+        stepCount += 4 * graph.getSize() + packing.stepCount();
+        isLimited |= packing.isLimited();
+        return Optional.ofNullable(packing.members())
+                .map(members -> createSelection(new FixedPoint(graph, members, called::getCalledKw)));
+    }
+
+    /** Every remaining valid selection has a lowered pledge of a group, so that pledge only reduces the group's limit. */
+    private List<Group> listUnloweredGroups(FixedPoint called) {
+        List<Group> groups = new ArrayList<>();
+        for (Group group : problem.groups()) {
+            List<Integer> indexes = new ArrayList<>();
+            long limitKw = group.limitKw();
+            for (int index : group.pledgeIndexes()) {
+                if (called.getCalledKw(index) == graph.getPledgedKw(index)) {
+                    indexes.add(index);
+                } else if (called.getCalledKw(index) > 0) {
+                    limitKw -= graph.getPledgedKw(index);
+                }
+            }
+            if (!indexes.isEmpty()) {
+                groups.add(new Group(indexes, limitKw));
+            }
+        }
+        return groups;
+    }
+
+    private Selection createSelection(FixedPoint called) {
+        return new Selection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
+    }
+
+    private FixedPoint lowerToCap(BitSet members, List<Group> groups, Cheapest cheapest) {
+        var total = new GroupedTotal(graph, members, groups);
+        stepCount += 4 * graph.getSize() + total.getStepCount();
+        FixedPoint called = total.getCalled();
         BitSet independent = selectIndependent(members);
         for (int index : MeritOrder.sortMostExpensiveFirst(graph, members)) {
-            long excessKw = called.getTotalKw() - cheapest.capKw;
+            long excessKw = total.getUpperBoundKw() - cheapest.capKw;
             if (excessKw <= 0) {
                 break;
             }
             isLimited |= cheapest.unproven.get(index);
             long kw = called.getCalledKw(index);
             long boundKw = cheapest.amountsKw[index];
-            // At a lower price, a dependent pledge could be released with one that it requires. So it is released at
-            // any price, or raising its price would gain kW.
-            if (kw - excessKw >= graph.getMinKw(index) && (boundKw > 0 || independent.get(index))) {
-                boundKw = Math.max(boundKw, kw - excessKw);
+            long loweredKw = kw - excessKw - total.getOverflowKw(index);
+            // At a lower price, a dependent pledge could be released with one that it requires, and a grouped one for
+            // its group. So it is released at any price, or raising its price would gain kW.
+            if (loweredKw >= graph.getMinKw(index) && (boundKw > 0 || (independent.get(index) && !total.isGrouped(index)))) {
+                boundKw = Math.max(boundKw, loweredKw);
             }
             called.reduceKw(index, kw - boundKw);
             called.propagate();
         }
-        return new Selection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
+        return called;
     }
 
     /** Returns whether a search ended at its step limit, so that a result so far may differ from the definition's. */

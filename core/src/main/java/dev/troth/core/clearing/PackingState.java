@@ -53,6 +53,18 @@ final class PackingState {
             BitSet carrying,
             List<Group> groups,
             IntToLongFunction minKwByPledge) {
+        this(graph, targetKw, candidates, carrying, groups, minKwByPledge, graph::getPledgedKw);
+    }
+
+    /** @param kwByPledge the amount of each candidate; that of a member of {@code groups} must be its pledged kW */
+    PackingState(
+            ConditionGraph graph,
+            long targetKw,
+            BitSet candidates,
+            BitSet carrying,
+            List<Group> groups,
+            IntToLongFunction minKwByPledge,
+            IntToLongFunction kwByPledge) {
         this.graph = graph;
         this.targetKw = targetKw;
         this.minKwByPledge = minKwByPledge;
@@ -78,10 +90,10 @@ final class PackingState {
             }
         }
         undecidedKw = new long[maxGroupSize];
-        relaxations.add(new Relaxation(candidates, /* isCarrying= */ false));
+        relaxations.add(new Relaxation(candidates, kwByPledge, /* isCarrying= */ false));
         BitSet carried = PledgeSets.filter(candidates, carrying::get);
         if (!carried.equals(candidates)) {
-            relaxations.add(new Relaxation(carried, /* isCarrying= */ true));
+            relaxations.add(new Relaxation(carried, kwByPledge, /* isCarrying= */ true));
         }
     }
 
@@ -167,9 +179,9 @@ final class PackingState {
         /** By group, the largest undecided amount at its last scan, or 0 before the first. */
         private final UndoableArray largestKw = new UndoableArray(pledgesByGroup.length);
 
-        Relaxation(BitSet candidates, boolean isCarrying) {
+        Relaxation(BitSet candidates, IntToLongFunction kwByPledge, boolean isCarrying) {
             this.isCarrying = isCarrying;
-            fixedPoint = new FixedPoint(graph, candidates, graph::getPledgedKw);
+            fixedPoint = new FixedPoint(graph, candidates, kwByPledge);
             fixedPoint.setListener(this);
             arrays.addAll(List.of(boundsKw, totalsKw, largestKw));
             candidates.stream()

@@ -1,5 +1,6 @@
 package dev.troth.core.closing;
 
+import java.util.Optional;
 import dev.troth.core.clearing.MeritSelection;
 import dev.troth.core.clearing.PackingSearch;
 import dev.troth.core.clearing.Selection;
@@ -48,10 +49,13 @@ record MeritSelector(
         }
         MeritSelection merit = createMeritSelection(packed, carrying);
         MeritSelection.Cheapest cheapest = merit.findCheapest();
-        Selector.Result selected = fitting.equals(packed.members())
-                ? packed
-                : selector.selectSuperset(active, limitKwByClaim, carrying, cheapest.getMembers());
-        Selection called = merit.trimToCap(selected.members(), cheapest);
+        boolean isContested = !fitting.equals(packed.members());
+        Optional<Selection> trimmed = isContested ? merit.trimAndPack(cheapest) : Optional.empty();
+        Selector.Result selected = isContested
+                ? selector.selectSuperset(
+                        active, limitKwByClaim, carrying, trimmed.map(Selection::getMembers).orElseGet(cheapest::getMembers))
+                : packed;
+        Selection called = trimmed.orElseGet(() -> merit.trimToCap(selected.members(), cheapest));
         long stepCount = selected.stepCount() + merit.getStepCount();
         searchSteps.accept(stepCount);
         return new CappedSelection(

@@ -33,6 +33,8 @@ public final class RoundViews {
             contingency.describeRound(round.getAudience(), view);
         }
         Audience audience = round.getAudience();
+        round.getUnannounced().stream()
+                .forEach(index -> view.addUnannouncedOrganizations(audience.getOrganizationId(index)));
         AcceptedPledges pledges = round.getPledges();
         for (int index = 0; index < audience.size(); index++) {
             if (round.isOwnerRetired(index)) {

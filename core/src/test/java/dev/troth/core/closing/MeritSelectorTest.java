@@ -10,12 +10,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class MeritSelectorTest {
     private static final int ROUND_COUNT = Integer.getInteger("troth.selection.rounds", 5_000);
-    /** Of the first 500,000. */
+    /** Among the first 500,000, packing the claims before the pass gains kW only in these. */
     private static final List<Long> SEEDS_WITH_GAIN = List.of(99_722L, 210_178L);
 
     @Test
@@ -56,14 +55,12 @@ class MeritSelectorTest {
     @Test
     void raisingAPriceNeverGainsPower() {
         assertThat(LongStream.range(0, 5L * ROUND_COUNT).parallel().filter(seed -> computeGainKw(seed) > 0))
-                .isSubsetOf(SEEDS_WITH_GAIN);
+.isEmpty();
     }
 
-    /** Expected failure: the price changes which pledges of a contested claim stay, and so the excess over the cap. */
     @Test
-    @Tag("known-issue")
-    void raisingAPriceGainsPowerBesideAContestedClaimIfTheCapExceedsTheTarget() {
-        assertThat(SEEDS_WITH_GAIN).allMatch(seed -> computeGainKw(seed) == 1);
+    void raisingAPriceGainsNoPowerBesideAContestedClaimIfTheCapExceedsTheTarget() {
+        assertThat(SEEDS_WITH_GAIN).allMatch(seed -> computeGainKw(seed) <= 0);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class ProtectedClaimsTest {
     @Test
-    void coversEverySetThatFitsAndIsExactForSixPledges() {
+    void protectsTheLargestSetThatFits() {
         var random = new SplittableRandom(1);
         for (int trial = 0; trial < 5_000; trial++) {
             long[] amountsKw = random.longs(random.nextInt(1, 11), 0, trial % 2 == 0 ? 8 : 200)
@@ -25,15 +26,22 @@ class ProtectedClaimsTest {
             }
 
             assertThat(ProtectedClaims.computeKw(amountsKw, limitKw, Rules.VERSION_5))
-                    .isBetween(expectedKw, amountsKw.length <= 6 || limitKw < 64 ? expectedKw : limitKw);
+                    .isEqualTo(expectedKw);
         }
     }
 
-    /** Expected failure: the amounts are even, so no set needs the last kW. */
+    /** Expected failure: no set needs the last 500 kW. */
     @Test
     @Tag("known-issue")
-    void protectsAllUnreservedKwIfMoreThan64SumsFit() {
+    void protectsAllUnreservedKwIfTheTableOfSumsIsTooLarge() {
+        long[] amountsKw = LongStream.range(0, 200).map(index -> index == 0 ? 1 : 1_000).toArray();
+
+        assertThat(ProtectedClaims.computeKw(amountsKw, 100_501, Rules.VERSION_5)).isEqualTo(100_501);
+    }
+
+    @Test
+    void protectsOnlyTheLargestSetIfMoreThan64SumsFit() {
         assertThat(ProtectedClaims.computeKw(new long[] {2, 4, 8, 16, 32, 64, 128}, 201, Rules.VERSION_5))
-                .isEqualTo(201);
+                .isEqualTo(200);
     }
 }

@@ -65,10 +65,8 @@ class MeritOrderTest {
         assertThat(scenario.decideRound()).containsExactly(25L, 5L, 0L, 5L, 15L);
     }
 
-    /** Expected failure: the cheapest pledge can replace the second, as it does in version 4. */
     @Test
-    @Tag("known-issue")
-    void callsTheDearerPledgeOfAContestedClaimIfTheCapExceedsTheTarget() {
+    void callsTheCheaperPledgeOfAContestedClaimIfTheCapExceedsTheTarget() {
         var scenario = new Rounds(Rules.NEWEST);
         scenario.putResources(110, "west:plant", "east:battery");
         scenario.openRound(ROUND, createRoundTerms(70).setCapKw(130));
@@ -78,7 +76,7 @@ class MeritOrderTest {
         scenario.submitAccepted(ROUND, "large", createFirm("west:plant", 60).setPricePerMwh(9));
         scenario.submitRival(30);
 
-        assertThat(scenario.decideRound()).containsExactly(0L, 60L, 10L, 60L);
+        assertThat(scenario.decideRound()).containsExactly(50L, 0L, 10L, 60L);
     }
 
     @Test
