@@ -111,3 +111,14 @@ So with `YIELDS_ONLY_NEAR_LIMIT` rounds yield only if some round of the predicti
 **Tests.** `GrantPriorityTest.finalizesTheEarlierRoundOfAChainAfterACancellation`, and `ContendedChainTest.decidesAChainAtOnceIfWaitingWouldReachDecideBy`. The remaining inversion has an expected-failure test in `GrantPriorityTest`.
 
 **Cost.** Without a near limit, `ContendedChainTest`'s 40 rounds take seconds again, as in version 3, in place of 400 ms.
+
+## Chains of several homes, in rules version 5
+
+The 17 of 40 above were a race, and no prediction. The first request of `north:c101` reached the owner 1 ms before that of the earlier `home:c100`, got both grants, and decided in the block of that report. The recall came too late.
+
+The owner already knows the earlier round's pledges and deadline. With `MERGED_PRIORITY` it raises no later grant into their kW until that round's first request arrives, or 250 ms after its deadline. It recalls nothing for them.
+The bound is necessary: the owner cannot tell a slow request from a home that is cut off, and waiting for that one is the gridlock that shared pledges exist to avoid. A request that is later than that can still lose the race.
+
+**Tests.** `GrantPriorityTest.finalizesEverySecondRoundOfAChainOfAlternatingHomes` has 20 of 40, and `stopsAwaitingTheRequestOfAnUnreachableHome` the bound. `GrantOracle` recomputes the rule.
+
+**Cost** (argued). An unreachable home delays a contending round until 250 ms after the deadline of its own round. A pass that can raise a grant scans the resource's claims, and is charged for that.

@@ -1,6 +1,5 @@
 package dev.troth.checker;
 
-import java.util.TreeSet;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -191,10 +191,12 @@ public final class SelectionOracle {
             var sumsKw = new TreeSet<>(List.of(0L));
             claim.pledges().stream()
                     .filter(index -> candidates.get(index) && conditions.addsToTotal(index))
-                    .forEach(index -> sumsKw.addAll(
-                            sumsKw.stream().map(kw -> kw + getTerms(index).getKw()).toList()));
+                    .forEach(index -> sumsKw.addAll(sumsKw.stream()
+                            .map(kw -> kw + getTerms(index).getKw())
+                            .toList()));
             long claimKw = conditions.getTotalKw(claim.pledges(), index -> boundsKw[index]);
-            totalKw -= Math.max(0, claimKw - sumsKw.headSet(claim.limitKw(), true).last());
+            totalKw -=
+                    Math.max(0, claimKw - sumsKw.headSet(claim.limitKw(), true).last());
         }
         return totalKw;
     }
@@ -255,7 +257,10 @@ public final class SelectionOracle {
                         getMinKw(order[cheaper]),
                         getTerms(order[cheaper]).getKw());
                 long totalKw = sumKw(exchangedKw);
-                if (totalKw >= terms.getTargetKw() && totalKw <= capKw && isValid(exchangedKw) && fitsClaims(selectCalled(exchangedKw))) {
+                if (totalKw >= terms.getTargetKw()
+                        && totalKw <= capKw
+                        && isValid(exchangedKw)
+                        && fitsClaims(selectCalled(exchangedKw))) {
                     return Optional.of("called number %d, which the cheaper number %d could replace"
                             .formatted(order[dearer] + 1, order[cheaper] + 1));
                 }

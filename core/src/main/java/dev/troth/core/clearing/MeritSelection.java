@@ -1,15 +1,15 @@
 package dev.troth.core.clearing;
 
-import java.util.Optional;
-import java.util.ArrayList;
 import dev.troth.core.clearing.FitSearch.Result;
 import dev.troth.core.clearing.PackingSearch.Group;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundTerms;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -145,7 +145,13 @@ public final class MeritSelection {
                         grouped.stream().filter(index -> !graph.addsToTotal(index)))
                 .toArray();
         var state = new PackingState(
-                graph, terms.getTargetKw(), called.getMembers(), confirmed, groups, graph::getPledgedKw, called::getCalledKw);
+                graph,
+                terms.getTargetKw(),
+                called.getMembers(),
+                confirmed,
+                groups,
+                graph::getPledgedKw,
+                called::getCalledKw);
         PackingSearch.Result packing = new PackingSearch(graph, state, _ -> true).search(order);
         stepCount += 4 * graph.getSize() + packing.stepCount();
         isLimited |= packing.isLimited();
@@ -193,7 +199,8 @@ public final class MeritSelection {
             long loweredKw = kw - excessKw - total.getOverflowKw(index);
             // At a lower price, a dependent pledge could be released with one that it requires, and a grouped one for
             // its group. So it is released at any price, or raising its price would gain kW.
-            if (loweredKw >= graph.getMinKw(index) && (boundKw > 0 || (independent.get(index) && !total.isGrouped(index)))) {
+            if (loweredKw >= graph.getMinKw(index)
+                    && (boundKw > 0 || (independent.get(index) && !total.isGrouped(index)))) {
                 boundKw = Math.max(boundKw, loweredKw);
             }
             called.reduceKw(index, kw - boundKw);

@@ -1,6 +1,5 @@
 package dev.troth.core.closing;
 
-import java.util.Optional;
 import dev.troth.core.clearing.MeritSelection;
 import dev.troth.core.clearing.PackingSearch;
 import dev.troth.core.clearing.Selection;
@@ -8,6 +7,7 @@ import dev.troth.core.clearing.Solver;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 
@@ -53,7 +53,10 @@ record MeritSelector(
         Optional<Selection> trimmed = isContested ? merit.trimAndPack(cheapest) : Optional.empty();
         Selector.Result selected = isContested
                 ? selector.selectSuperset(
-                        active, limitKwByClaim, carrying, trimmed.map(Selection::getMembers).orElseGet(cheapest::getMembers))
+                        active,
+                        limitKwByClaim,
+                        carrying,
+                        trimmed.map(Selection::getMembers).orElseGet(cheapest::getMembers))
                 : packed;
         Selection called = trimmed.orElseGet(() -> merit.trimToCap(selected.members(), cheapest));
         long stepCount = selected.stepCount() + merit.getStepCount();

@@ -1,12 +1,15 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
@@ -23,8 +26,20 @@ final class GrantPass {
     /** Finding the smallest pledge of a claim reads all of its pledges, but only after that one has ended. */
     private static final int PLEDGES_PER_VISIT = 64;
 
-    /** @param round null if the demand precedes every claim */
-    private record LockDemand(@Nullable RoundPledges round, Window window, long kw) {
+    /** No home requests a grant earlier than this before its deadline. */
+    private static final long MAX_LEAD_MILLIS = 1_000;
+
+    /** For how long after its deadline a round's first request is awaited. An unreachable home delays its rivals by this. */
+    private static final long REQUEST_WAIT_MILLIS = 250;
+
+    private static final int UNREQUESTED_CLAIMS_PER_VISIT = 16;
+
+    /**
+     * The kW of a lock request, or of a claim whose first request may be in flight.
+     *
+     * @param round null if the demand precedes every claim
+     */
+    private record Demand(@Nullable RoundPledges round, Window window, long kw) {
         boolean precedes(Claim claim) {
             return round == null || RoundPledges.PRIORITY.compare(round, claim.grant.round) < 0;
         }
@@ -90,10 +105,17 @@ final class GrantPass {
     private final Capacity capacity;
     private final List<LockQueue.Requests> lockRequests;
     /** By priority. */
-    private final List<LockDemand> lockDemands = new ArrayList<>(0);
+    private final List<Demand> lockDemands = new ArrayList<>(0);
 
     private final boolean honoursIntents;
     private final List<Claim> claims;
+    private final long nowMillis;
+    private final boolean awaitsRequests;
+    /** By priority. Null until a grant could rise. */
+    private @Nullable List<Demand> unrequestedDemands;
+
+    private long repeatMillis = TimerQueue.NEVER;
+    private long scanVisitCount;
     private long waiterCount;
     private long pledgeCount;
     private long reportCount;
@@ -103,18 +125,20 @@ final class GrantPass {
         Holdings holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
         lockRequests = resource.hasLockRequests() ? resource.getLockQueue().listRequests() : List.of();
+        this.nowMillis = nowMillis;
+        awaitsRequests = rules.has(Feature.MERGED_PRIORITY);
         honoursIntents = !rules.has(Feature.GRANTS_WITHOUT_INTENTS);
         if (resource.hasLockRequests() && rules.has(Feature.MERGED_PRIORITY)) {
             lockRequests.stream()
                     .flatMap(requests -> requests.waiters.stream())
                     .sorted(OwnPledge.PRIORITY)
                     .forEach(waiter ->
-                            lockDemands.add(new LockDemand(waiter.getRound(), waiter.getWindow(), waiter.getKw())));
+                            lockDemands.add(new Demand(waiter.getRound(), waiter.getWindow(), waiter.getKw())));
             waiterCount = lockDemands.size();
         } else {
             lockRequests.stream()
                     .filter(requests -> requests.waitingKw > 0)
-                    .forEach(requests -> lockDemands.add(new LockDemand(null, requests.window, requests.waitingKw)));
+                    .forEach(requests -> lockDemands.add(new Demand(null, requests.window, requests.waitingKw)));
         }
         Collection<Grant> grants = resource.hasLockRequests()
                 ? holdings.getGrants().listByPriority()
@@ -159,6 +183,11 @@ final class GrantPass {
         return true;
     }
 
+    /** Returns when a wait for a first request ends, or {@link TimerQueue#NEVER}. */
+    long getRepeatMillis() {
+        return repeatMillis;
+    }
+
     long getReportCount() {
         return reportCount;
     }
@@ -170,6 +199,7 @@ final class GrantPass {
                 + (pledgeCount + resource.getHoldings().getGrants().size()) / PLEDGES_PER_VISIT
                 + lockRequests.size()
                 + waiterCount
+                + scanVisitCount
                 + queue.precommitted.size()
                 + queue.recallable.size();
     }
@@ -197,7 +227,7 @@ final class GrantPass {
         for (Claim claim : claims) {
             while (demandCount < lockDemands.size()
                     && lockDemands.get(demandCount).precedes(claim)) {
-                LockDemand demand = lockDemands.get(demandCount++);
+                Demand demand = lockDemands.get(demandCount++);
                 demanded.add(capacity.getConflictSpan(demand.window()));
                 capacity.add(demand.window(), 0, 0, demand.kw());
             }
@@ -218,15 +248,45 @@ final class GrantPass {
     private boolean raiseGrants() {
         boolean hasRisen = false;
         claims.forEach(claim -> enterKw(claim, claim.grantedKw));
+        List<Demand> entered = new ArrayList<>(0);
         for (Claim claim : claims) {
             long previousKw = claim.grantedKw;
             if (claim.shareKw > claim.grantedKw) {
+                List<Demand> demands = listUnrequestedDemands();
+                while (entered.size() < demands.size()
+                        && demands.get(entered.size()).precedes(claim)) {
+                    Demand demand = demands.get(entered.size());
+                    entered.add(demand);
+                    capacity.add(demand.window(), 0, 0, demand.kw());
+                }
                 claim.grantedKw = claim.normalizeKw(Math.min(claim.shareKw, getFreeKw(claim)));
                 enterKw(claim, claim.grantedKw);
             }
             hasRisen |= claim.grantedKw > previousKw;
         }
+        entered.forEach(demand -> capacity.add(demand.window(), 0, 0, -demand.kw()));
+        if (!entered.isEmpty() && claims.stream().anyMatch(claim -> claim.shareKw > claim.grantedKw)) {
+            repeatMillis = Objects.requireNonNull(entered.getFirst().round()).getDeadlineMillis() + REQUEST_WAIT_MILLIS;
+        }
         return hasRisen;
+    }
+
+    /** A later round that got these kW could decide before the recall reaches its home. */
+    private List<Demand> listUnrequestedDemands() {
+        if (unrequestedDemands == null) {
+            Holdings holdings = resource.getHoldings();
+            Collection<SharedClaim> all = awaitsRequests ? holdings.getClaims().listAll() : List.of();
+            scanVisitCount = all.size() / UNREQUESTED_CLAIMS_PER_VISIT;
+            unrequestedDemands = all.stream()
+                    .filter(claim -> nowMillis >= claim.round.getDeadlineMillis() - MAX_LEAD_MILLIS
+                            && nowMillis < claim.round.getDeadlineMillis() + REQUEST_WAIT_MILLIS
+                            && holdings.getGrants().find(claim.round) == null)
+                    .sorted(Comparator.comparing(claim -> claim.round, RoundPledges.PRIORITY))
+                    .map(claim -> new Demand(claim.round, claim.round.getWindow(), claim.sharedKw - claim.lockedKw))
+                    .toList();
+            scanVisitCount += unrequestedDemands.size();
+        }
+        return unrequestedDemands;
     }
 
     private static GrantReport createReport(Claim claim) {

@@ -101,6 +101,7 @@ final class LockScheduler {
                 && (resource = timers.pollDue(nowMillis)) != null) {
             boolean complete = true;
             long visitCount = 0;
+            long repeatMillis = TimerQueue.NEVER;
             List<GrantDemand> demands = GrantDemand.listAll(resource, block);
             long demandVisitCount = GrantDemand.competesWithLocks(resource, block)
                     ? resource.getHoldings().getGrants().size()
@@ -124,13 +125,14 @@ final class LockScheduler {
                 complete = pass.run(MAX_CHANGES_PER_PASS, this::recordReport);
                 // The reports can end a demand that blocks a lock request, or show that a lock must be recalled.
                 complete = complete && demands.equals(GrantDemand.listAll(resource, block));
+                repeatMillis = pass.getRepeatMillis();
                 remainingWork -= pass.getReportCount() + pass.getVisitCount();
                 visitCount += pass.getVisitCount();
             }
             remainingWork -= demandVisitCount;
             visitCount += demandVisitCount;
             resource.earliestLockPassMillis = visitCount > BASE_WORK ? nowMillis + visitCount / VISITS_PER_MILLI : 0;
-            resource.lockPassMillis = complete || !hasRequests(resource) ? TimerQueue.NEVER : nowMillis;
+            resource.lockPassMillis = complete || !hasRequests(resource) ? repeatMillis : nowMillis;
             resources.markChanged(resource);
             scheduleTimer(resource);
         }

@@ -1,10 +1,10 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.clearing.LargestSum;
-import java.util.Arrays;
-import java.math.BigInteger;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.troth.core.escrow;
 
 import dev.troth.proto.Window;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,11 @@ final class SharedClaims {
     @Nullable
     SharedClaim find(RoundPledges round) {
         return byRound.get(round);
+    }
+
+    /** In an order that differs between replicas. The caller must not change the collection. */
+    Collection<SharedClaim> listAll() {
+        return byRound.values();
     }
 
     /** The caller must not change the map. */

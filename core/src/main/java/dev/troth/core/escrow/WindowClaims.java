@@ -113,7 +113,8 @@ final class WindowClaims extends WindowMap.Node<WindowClaims> {
             if (claim.sharedKw <= unreservedKw || work > limit) {
                 break;
             }
-            work += claim.estimateFittingWork() + ProtectedClaims.estimateSearchWork(claim.pledgeCount, unreservedKw, rules);
+            work += claim.estimateFittingWork()
+                    + ProtectedClaims.estimateSearchWork(claim.pledgeCount, unreservedKw, rules);
         }
         return work;
     }

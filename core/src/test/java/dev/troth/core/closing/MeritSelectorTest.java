@@ -55,7 +55,7 @@ class MeritSelectorTest {
     @Test
     void raisingAPriceNeverGainsPower() {
         assertThat(LongStream.range(0, 5L * ROUND_COUNT).parallel().filter(seed -> computeGainKw(seed) > 0))
-.isEmpty();
+                .isEmpty();
     }
 
     @Test

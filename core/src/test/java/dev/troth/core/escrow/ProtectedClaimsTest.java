@@ -1,10 +1,10 @@
 package dev.troth.core.escrow;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -34,9 +34,11 @@ class ProtectedClaimsTest {
     @Test
     @Tag("known-issue")
     void protectsAllUnreservedKwIfTheTableOfSumsIsTooLarge() {
-        long[] amountsKw = LongStream.range(0, 200).map(index -> index == 0 ? 1 : 1_000).toArray();
+        long[] amountsKw =
+                LongStream.range(0, 200).map(index -> index == 0 ? 1 : 1_000).toArray();
 
-        assertThat(ProtectedClaims.computeKw(amountsKw, 100_501, Rules.VERSION_5)).isEqualTo(100_501);
+        assertThat(ProtectedClaims.computeKw(amountsKw, 100_501, Rules.VERSION_5))
+                .isEqualTo(100_501);
     }
 
     @Test

@@ -311,7 +311,13 @@ class ClosingTest extends Scenario {
             submitAccepted(roundId, Identifiers.getName(roundId), createShared("west:plant", 40));
         }
 
-        federation.runUntil(DEADLINE + 300);
+        // Since version 5, west grants its resource to the later round only if the earlier one's request is late.
+        long delayMillis = initialRules.has(Feature.MERGED_PRIORITY) ? 300 : 0;
+        if (delayMillis > 0) {
+            federation.isolate("east", DEADLINE + delayMillis);
+        }
+
+        federation.runUntil(DEADLINE + delayMillis + 300);
 
         assertThat(hasRoundEvent(
                         "west:b",

@@ -1,6 +1,5 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.view.CommandResult;
 import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
@@ -10,6 +9,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.core.view.CommandResult;
 import org.junit.jupiter.api.Test;
 
 class FullMemberTest extends FlowScenario {
@@ -26,12 +26,15 @@ class FullMemberTest extends FlowScenario {
             federation.runFor(REPLY_MILLIS);
         }
 
-        var opened = (CommandResult.OfRound) federation.execute("home", OPERATOR, createOpen("home:last", createRoundTerms(1)));
+        var opened = (CommandResult.OfRound)
+                federation.execute("home", OPERATOR, createOpen("home:last", createRoundTerms(1)));
         federation.runFor(5_000);
 
         submitAccepted("home:last", "p", createFirm("west:plant", 1));
         assertThat(opened.round().toProto().getUnannouncedOrganizationsList()).contains("east");
-        assertThat(getRound("home:last").getUnannouncedOrganizationsList()).contains("east").doesNotContain("west");
+        assertThat(getRound("home:last").getUnannouncedOrganizationsList())
+                .contains("east")
+                .doesNotContain("west");
         assertThat(getRefusal(submitPledge("home:last", "p", createFirm("east:plant", 1)))
                         .getCode())
                 .isEqualTo(ERROR_CODE_UNKNOWN_ROUND);

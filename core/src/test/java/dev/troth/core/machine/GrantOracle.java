@@ -177,14 +177,18 @@ final class GrantOracle {
         for (GrantModel grant : byPriority) {
             assertThat(grant.report)
                     .as("last report of %s to %s at time_millis=%d", resourceId, grant.roundId, timeMillis)
-                    .isEqualTo(createReport(grant).build());
+                    .isEqualTo(createReport(grant, timeMillis).build());
         }
     }
 
-    private boolean precedes(PledgeModel lockRequest, GrantModel grant) {
-        int order = Long.compare(
-                termsByRound.get(lockRequest.roundId).getDeadlineMillis(), grant.terms.getDeadlineMillis());
-        return !isVersion5 || (order == 0 ? lockRequest.roundId.compareTo(grant.roundId) : order) < 0;
+    private boolean precedes(PledgeModel pledge, GrantModel grant) {
+        int order = Long.compare(termsByRound.get(pledge.roundId).getDeadlineMillis(), grant.terms.getDeadlineMillis());
+        return !isVersion5 || (order == 0 ? pledge.roundId.compareTo(grant.roundId) : order) < 0;
+    }
+
+    private boolean isRequestAwaited(PledgeModel pledge, long timeMillis) {
+        long elapsedMillis = timeMillis - termsByRound.get(pledge.roundId).getDeadlineMillis();
+        return isVersion5 && !liveByRound.containsKey(pledge.roundId) && elapsedMillis >= -1_000 && elapsedMillis < 250;
     }
 
     private long getIntendedKw(GrantModel grant) {
@@ -205,9 +209,14 @@ final class GrantOracle {
         }
     }
 
-    private GrantReport.Builder createReport(GrantModel grant) {
+    private GrantReport.Builder createReport(GrantModel grant, long timeMillis) {
         boolean isWaiting = grant.grantedKw < grant.requestedKw;
-        long ungrantedKw = getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw);
+        long ungrantedKw = getFreeKw(
+                grant,
+                pledge -> isRequestAwaited(pledge, timeMillis) && precedes(pledge, grant)
+                        ? pledge.committedKw + pledge.heldKw
+                        : pledge.getUsedKw(),
+                other -> other.grantedKw);
         return GrantReport.newBuilder()
                 .setSequence(grant.request.getSequence())
                 .setEarly(grant.request.getEarly())

@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Condition;
 import dev.troth.proto.RoundEvent;
-import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -114,16 +113,26 @@ class GrantPriorityTest extends Scenario {
     }
 
     @Test
-    @Tag("known-issue")
-    void finalizesTheLaterRoundOfAChainOfAlternatingHomes() {
+    void finalizesEverySecondRoundOfAChainOfAlternatingHomes() {
         List<String> roundIds = openChain(40, /* alternatesHomes= */ true, createRoundTerms(20));
 
         federation.runUntil(DEADLINE + 60_000);
 
-        // Expected failure: by priority every second round finalizes, so no two neighbors should abort.
-        List<RoundStatus> statuses =
-                roundIds.stream().map(id -> getRound(id).getStatus()).toList();
-        assertThat(statuses).containsSequence(ROUND_STATUS_ABORTED, ROUND_STATUS_ABORTED, ROUND_STATUS_FINALIZED);
+        assertThat(roundIds)
+                .extracting(id -> getRound(id).getStatus())
+                .isEqualTo(IntStream.range(0, 40)
+                        .mapToObj(index -> index % 2 == 0 ? ROUND_STATUS_FINALIZED : ROUND_STATUS_ABORTED)
+                        .toList());
+    }
+
+    @Test
+    void stopsAwaitingTheRequestOfAnUnreachableHome() {
+        List<String> roundIds = openChain(2, /* alternatesHomes= */ true, createRoundTerms(20));
+        federation.pause("home", DEADLINE + 60_000);
+
+        federation.runUntil(DEADLINE + 500);
+
+        assertThat(getRound(roundIds.getLast()).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
     private List<String> cancelThirdRoundOfChain(RoundTerms.Builder terms) {
