@@ -49,3 +49,18 @@ The same holds for the notice: it is final, so a target that needs the notified 
 
 **Tests.** In `StandbyTest`, `callsTheLargestStandbyIfItsOwnerReturnsAfterTheNotice` asserted 450 kW before, and now has 650 kW. `restoresTheTargetIfItsOnlySufficientOwnerReturnsLongBeforeTheStart` has no condition, and reaches the target.
 `sendsTheNoticeAfter15SecondsAndCallsSmallerStandby10MinutesBeforeTheStart` replaces `endsTheWaitForAStoppedOwnerAfter15Seconds`.
+
+## A search that gives up
+
+A call now has `search_limited` in the home's event, which sets the view's flag, and `troth audit explain` prints it. Owners do not get the field. `StandbySearchLimitTest` shows it. A search that gives up and calls nothing logs no event, so it still has no flag.
+
+Its cost stays open. In `PlantedRound` with 30% conditional pledges, nearly all steps go to depth-first searches that fail, 4 million for each trial of the bisection. One attempt gave that stage a sixteenth of its steps
+above 100 candidates, and ended the bisection once undecided trials had used one stage's steps. On 20 rounds a size:
+
+| Pledges | Most steps, before and after | Rounds whose target the call restored |
+| --- | --- | --- |
+| 300 | 22.7 and 3.4 million | 15 and 12 |
+| 1,000 | 21.5 and 6.4 million | 11 and 8 |
+| 3,000 | 22.9 and 5.8 million | 2 and 1 |
+
+A quarter fewer restored targets is worse than the stall, so it was not kept. Running the search on another thread, as for large rounds, would keep the results. It was not tried.

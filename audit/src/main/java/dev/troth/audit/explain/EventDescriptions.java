@@ -163,7 +163,8 @@ public final class EventDescriptions {
                         + event.getStandbyCalled().getCalledKwList().stream()
                                 .mapToLong(Long::longValue)
                                 .sum() + " kW from standby: "
-                        + listPledges(event.getStandbyCalled().getNumbersList());
+                        + listPledges(event.getStandbyCalled().getNumbersList())
+                        + describeSearchLimit(event.getStandbyCalled().getSearchLimited());
             case STANDBY_RELEASED ->
                 "released from standby: "
                         + listPledges(event.getStandbyReleased().getNumbersList());
@@ -232,10 +233,11 @@ public final class EventDescriptions {
                 ? describeOutcome(summary)
                 : "aborted because the smallest selection that meets its target has "
                         + decision.getSmallestSelectionKw() + " kW, above its max_kw";
-        return outcome
-                + (decision.getSearchLimited()
-                        ? "; its search ended at the step limit, so a better selection may exist"
-                        : "");
+        return outcome + describeSearchLimit(decision.getSearchLimited());
+    }
+
+    private static String describeSearchLimit(boolean isLimited) {
+        return isLimited ? "; its search ended at the step limit, so a better selection may exist" : "";
     }
 
     /** Returns a suffix for the text of a decline, which is empty if nothing more is known. */

@@ -29,6 +29,7 @@ public final class StandbySelection {
     private final long[] liveKw;
     private final long[] expectedKw;
     private long stepCount;
+    private boolean isLimited;
 
     StandbySelection(
             ConditionGraph graph,
@@ -73,17 +74,15 @@ public final class StandbySelection {
                                 Amounts.solve(graph, problem.maxKw()).getTotalKw()));
         stepCount += 8 * graph.getSize();
         Result best = Result.createEmpty(false);
-        // Only the search of version 4 raises amounts for the sake of support, and it has other step limits.
-        boolean mayMissCall = !silentOwnerPledges.isEmpty();
         for (long trialKw = missedKw - 1; missedKw - reachedKw > 1; trialKw = (reachedKw + missedKw) / 2) {
             if (hasReachedStepLimit()) {
-                mayMissCall = true;
+                isLimited = true;
                 break;
             }
             var search = new FitSearch(problem.withRange(trialKw, problem.capKw()));
             Result fit = search.findFit();
             stepCount += search.getStepCount();
-            mayMissCall |= fit.isLimited();
+            isLimited |= fit.isLimited();
             if (fit.amountsKw() == null) {
                 missedKw = trialKw;
             } else {
@@ -91,7 +90,8 @@ public final class StandbySelection {
                 reachedKw = trialKw;
             }
         }
-        if (mayMissCall && reachedKw < terms.getTargetKw()) {
+        // Only the search of version 4 raises amounts for the sake of support, and it has other step limits.
+        if ((isLimited || !silentOwnerPledges.isEmpty()) && reachedKw < terms.getTargetKw()) {
             SortedMap<Integer, Long> call =
                     earlierRule.selectCall(committed, live, expected, order, silentOwnerPledges, terms);
             if (earlierRule.computeRemainingKw(committed, expected, call) > reachedKw) {
@@ -99,7 +99,9 @@ public final class StandbySelection {
             }
         }
         var search = new FitSearch(problem.withRange(reachedKw, problem.capKw()));
-        long[] amountsKw = search.minimizeFit(best).amountsKw();
+        Result cheapest = search.minimizeFit(best);
+        long[] amountsKw = cheapest.amountsKw();
+        isLimited |= !cheapest.unproven().isEmpty();
         stepCount += search.getStepCount();
         return toCall(usable, amountsKw);
     }
@@ -151,6 +153,11 @@ public final class StandbySelection {
             }
         }
         return call;
+    }
+
+    /** Returns whether a search of {@link #selectCall} ended at its step limit, so that a larger or cheaper call may exist. */
+    public boolean isLimited() {
+        return isLimited;
     }
 
     public long getStepCount() {

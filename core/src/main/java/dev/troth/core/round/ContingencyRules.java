@@ -322,9 +322,11 @@ final class ContingencyRules {
                 .toList();
         int[] order = sortCallable(standby, silentOwners, omittedOwners);
         SortedMap<Integer, Long> calledKw;
+        StandbyCall.Builder call = StandbyCall.newBuilder();
         if (usesSearch) {
             StandbySelection selection = solver.createStandbySelection(committed, live, expected, silentOwnerPledges);
             calledKw = selection.selectCall(order);
+            call.setSearchLimited(selection.isLimited());
             home.searchSteps().accept(selection.getStepCount());
         } else {
             calledKw = standby.selectCall(committed, live, expected, order, silentOwnerPledges, terms);
@@ -332,8 +334,7 @@ final class ContingencyRules {
         if (calledKw.isEmpty()) {
             return null;
         }
-        StandbyCall.Builder call =
-                StandbyCall.newBuilder().setRemainingKw(standby.computeRemainingKw(committed, live, calledKw));
+        call.setRemainingKw(standby.computeRemainingKw(committed, live, calledKw));
         calledKw.forEach((index, kw) -> call.addNumbers(index + 1).addCalledKw(kw));
         return call.build();
     }
