@@ -287,7 +287,7 @@ class ClientTest(unittest.TestCase):
         self.check_budget_is_kept({"start": "2099-01-01T00:00:00.000900+00:00", "end": "2099-01-02T00:00:00+00:00"})
 
     def test_keeps_agent_budget_if_repeated_time_has_lowercase_letters_and_leap_second(self) -> None:
-        self.check_budget_is_kept({"start": "2099-01-01t00:00:00z", "end": "2099-06-30T23:59:60.5Z"})
+        self.check_budget_is_kept({"start": "2099-06-30t00:00:00z", "end": "2099-06-30T23:59:60.5Z"})
 
     def check_budget_is_kept(self, period: Any) -> None:
         terms = {"energy_budgets": [{"period": period, "energy_kwh": 9}]}
