@@ -8,6 +8,9 @@ although the heartbeats of its former group tell it of its removal.
 **Fix.** A replica that knows that it is revoked closes its API port and every connection, and opens the port again if it is added again. At a start, it opens the port only after
 another replica's member list has arrived, or after 2 s, so one that was removed while it was down never listens. A balancer sees a refused connection, and takes it out.
 
+The first version of the fix forgot the removal: only a replica that takes part in Raft stored its member list. On processes, one that was removed while down kept its port closed, but opened it
+at its next start without the others. It now stores the list too, unless a copy of its record is missing, which recovery must still see.
+
 | Rejected | Why |
 | --- | --- |
 | Destroy the TLS key | A removed replica may be added again, and needs the key for its links. The unit cannot write that file, and a key backup has a copy |
@@ -22,4 +25,4 @@ So replacing the CA remains the remedy for a lost or stolen host. The same holds
 
 **Cost.** A replica whose members are all down opens its API up to 2 s later. A removed replica has no status and no metrics; its log says why.
 
-**Test.** `RemovedReplicaTest.acceptsNoConnectionOfAPlainHttpsClientUntilItIsAddedAgain`.
+**Tests.** `RemovedReplicaTest.acceptsNoConnectionOfAPlainHttpsClientUntilItIsAddedAgain` and `RevokedReplicaTest.aReplicaThatWasRemovedWhileDownRemembersThatAtItsNextStart`.

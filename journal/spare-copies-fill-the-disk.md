@@ -29,3 +29,6 @@ A file with a block that no copy can repair stays, with every later file.
 
 **Tests.** `SpareBlockCopierTest.addsNoCopiesBeyondTheFreeSpaceAndResumesWhenThereIsMore`, `deletesCopiesForSpaceOnlyAfterTheArchiveHasReturnedTheirBlocks` and
 `keepsTheOnlyIntactCopyHoweverLittleSpaceIsFree`, and `RetainedSnapshotsTest`. They replace a case that required 2 GiB of copies beside 1 MiB of free space. A simulated disk has no size, so no schedule reaches the bounds.
+
+On processes, with `spare-blocks` on volumes of 16 MiB and one member down, a second replica halted after 156 large puts. With the fix both served 400, one deleted 7 files, and the member caught up.
+The undo log's bound has not run on processes.

@@ -103,6 +103,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRounds();
                 started.tick();
+                // A removed replica does not participate, and must know of its removal after a restart without the
+                // others.
+                if (mesh.getMemberDirectory().isRevoked(replicaId)
+                        && membership.hasDataCopy()
+                        && membership.hasHostCopy()) {
+                    membership.saveMemberDirectory();
+                }
             });
         });
     }

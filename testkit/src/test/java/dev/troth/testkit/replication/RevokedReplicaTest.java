@@ -70,6 +70,20 @@ class RevokedReplicaTest {
     }
 
     @Test
+    void aReplicaThatWasRemovedWhileDownRemembersThatAtItsNextStart() {
+        removed.getMachine().losePower();
+        replaceMember();
+        removed.start();
+        group.runFor(ofSeconds(3));
+
+        removed.getMachine().losePower();
+        removed.start();
+
+        assertThat(removed.getMesh().getMemberDirectory().isRevoked(removed.getId()))
+                .isTrue();
+    }
+
+    @Test
     void aRevocationSurvivesTheLossOfTheDataDirectory() {
         TestReplica erased = group.getFollowers().getLast();
         replaceMember();
