@@ -78,7 +78,7 @@ a published manifest or a local manifest. Each replica then replayed its 7,440 o
 
 With the same segment size, SeaweedFS over HTTPS and a directory, both shared by two organizations, these worked on real processes: a backup and its restore,
 a site recovery, a replacement, and replacing both stores in turn. With the server paused and the mount frozen by `fsfreeze`, rounds cleared and an old read got 503 after 10 or 20 s.
-But a replica with a write in the frozen file system could not exit, and held its lock until the mount thawed. Only a separate process for the stores could avoid that.
+But a replica with a write in the frozen file system could not exit, and held its lock until the mount thawed. [A separate process](frozen-store-blocks-exit.md) now does those writes.
 
 The p99 of 1.3 s did not recur. On 4 cores with at most 0.1 s of steal, at 556 pledges/s beside 3 old reads a second, alternating runs of 16 s had a p99 deadline-to-effect of
 41, 38 and 45 ms with a paused S3 mock and a missing directory, and 289 and 73 ms with both healthy. No pledge failed. Only the first of the three is a full test:

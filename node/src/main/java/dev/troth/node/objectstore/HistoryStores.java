@@ -4,7 +4,6 @@ import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.KeySets;
-import dev.troth.ledger.store.DirectoryStore;
 import dev.troth.ledger.store.MirroredStore;
 import dev.troth.ledger.store.ObjectStore;
 import dev.troth.node.runtime.OffloadSettings;
@@ -22,7 +21,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +92,7 @@ public final class HistoryStores {
         require(
                 !directory.startsWith(resolvePath(config.getDataDirectory())),
                 "directory=" + directory + " is inside data_directory");
-        return DirectoryStore.fromPath(directory, new SecureRandom()::nextLong);
+        return new SubprocessDirectoryStore(directory);
     }
 
     private ObjectStore openBucket(HistoryStore entry) {
