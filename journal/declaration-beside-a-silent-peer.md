@@ -12,6 +12,8 @@ because an organization without a majority cannot retire anybody.
 a peer's block above the members' certified height, and names `recover-site`. `--retire-lost-peer` names a peer that is lost for good. The declaration then stores that peer's retirement
 with its own log entry, before it takes effect. The signature covers the list, so a replica of 0.4.0 refuses such a request and cannot ignore the field.
 
+An empty replica knows only the peers in its federation file. Members now report how many organizations their log has admitted, and it refuses if that is more. A member of 0.4.0 reports no count.
+
 | Rejected (by reasoning) | Why |
 | --- | --- |
 | Require every peer for any lost disk | After a regional blackout, two organizations with one reinstalled machine each would wait for each other. With a minority lost, the members' logs have every committed block |
@@ -19,7 +21,7 @@ with its own log entry, before it takes effect. The signature covers the list, s
 | Let a waiting survivor answer a survey | Its own recovery can still be refused, and continue from a later backup that holds more. So of two organizations that lose their sites together, one must retire the other |
 
 **Tests.** In `SiteRecoveryTest`: `refusesToDeclareAnEmptyDiskWhileThePeerWithALaterBlockIsSilent`, `refusesToDeclareAnEmptyDiskIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight`,
-`recoversBesideAPeerThatIsLostTooByRetiringIt`, `comparesTheAnswerOfAPeerThatWasDeclaredLost` and `declaresOneReinstalledMachineOfThreeWhileThePeerIsSilent`.
+`refusesToDeclareAnEmptyDiskWhoseFederationFileLacksAnAdmittedOrganization`, `recoversBesideAPeerThatIsLostTooByRetiringIt`, `comparesTheAnswerOfAPeerThatWasDeclaredLost` and `declaresOneReinstalledMachineOfThreeWhileThePeerIsSilent`.
 `declaresEmptyDisksOnceEveryPeerReportsNoLaterBlock` replaces a test that required a declaration to pass beside a silent peer.
 
 **Cost.** Such a declaration waits for a peer that is down or runs 0.3.0. A recovery beside a peer that is only down still waits: that peer may be the only holder of a block.

@@ -18,11 +18,12 @@ Both organizations need this release.
 If both do so during one partition, with new addresses, each knows only addresses at which nobody listens. No message of either can reach the other, so no
 protocol between the two can fix this. It needs a third party, and any third organization already serves as one.
 
-| Option (by reasoning) | Why it was not built |
-| --- | --- |
-| Refuse to remove the last member that an unreachable peer knows | One dead or faulty peer would block the replacement of a broken machine for good |
-| An address for the peer in the configuration | It finds nothing by itself |
+Refusing to remove the last member that an unreachable peer knows was rejected: one dead or faulty peer would block the replacement of a broken machine for good.
 
-`StreamRoutingTest.peersThatBothReplacedAllReplicasFindEachOtherOnlyThroughARelay` shows the fault, and that a relay ends it.
+An address in the configuration was first rejected too, because it finds nothing by itself. A model that reviewed the journal pointed out that two organizations without a relay then had no remedy at all.
+`peer_contacts` in `node.json` now adds replicas to connect to. One entry at one organization suffices: its request carries its own key history, and the stream supplies the other's. A contact is no part of a key set, so it
+changes no quorum, and the peer's CA must still certify it.
+
+`StreamRoutingTest.peersThatBothReplacedAllReplicasFindEachOtherThroughARelayOrOneContact` shows both remedies.
 
 Test: `StreamRoutingTest.findsAPeerThatReplacedAllReplicasDuringAPartition`.

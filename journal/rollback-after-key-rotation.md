@@ -83,10 +83,23 @@ The peer may dispute only at a follower, so replicas forward the certificate to 
 release 0.3.0 does not halt for it. My first version did not store the end of a suspension, and distrusted any confirmation that the log lacked; a confirmation
 of the lost history then prevented the halt. A certificate with a current signer still halts at once.
 
-Cost: a second history that has rotated every key runs on if only one peer saw the lost blocks. It answers its own agents and the other peers until an operator
-acts on the alert. Two faulty peers with the retired keys can still halt an organization.
+That let a second history run on if only one peer saw the lost blocks, which the next section ends. Two faulty peers with the retired keys can still halt an organization.
 
 Releases 0.1.0 and 0.2.0 are now refused as running peers and members, so both mechanisms for them above are deleted.
 
 Tests: `RetiredKeysTest.suspendsTheStreamOfAPeerWithAForgeryUntilItConfirmsTheRotation`, `suspendsTheOnlyPeerOfARotatedSecondHistory` and
 `FaultyPeerTest.haltsASecondHistoryThatRetiredEverySignerOfTheFirst`.
+
+## A suspension now stops the service
+
+A model that reviewed the journal noted that serving on was a choice: the second history answered its own agents and the other peers until an operator acted on the alert.
+
+While a peer that is not retired is suspended, the replicas now refuse every read and command except a retirement, and withhold their streams from the other peers. Those see an unreachable organization, and warn their agents.
+Unlike a halt, this ends by itself if the peer confirms the rotation, and an admin can end it by retiring that peer. Status and metrics still answer, and the `wait_reason` names both steps.
+
+My first version withheld the stream from every peer that was not yet suspended. A second peer of the lost history then stopped repeating its certificate before its 5 s had passed, and
+the test of the halt failed. A peer that has shown a conflict now keeps its stream.
+
+Cost: one faulty peer with a majority of the retired keys, which has not confirmed their rotation, stops the organization until an admin retires it. A second history still answers until it has heard the peer for 5 s.
+
+Tests: `DisputedHistoryTest` and `FaultyPeerTest.withholdsADisputedHistoryFromThePeersThatHaveNotSeenTheFirst`.

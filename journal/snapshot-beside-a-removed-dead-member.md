@@ -28,10 +28,20 @@ simulated operator now make that declaration. A replica of an earlier release ne
 **What remains.** Replica 1 can return from a snapshot too. The three machines are then exactly those that a power loss would have left, and a power loss must
 need no operator. So no release can refuse it, and the rules of 0.2.0 do not. The disk of a member that has been down since is a snapshot of that instant.
 
-One snapshot also still suffices if the new machine gets its configuration directory, with `membership/`, from a backup. A model that tested the fix
-showed that on real processes, in 2 runs of 2: the former members answered 404 for an acknowledged resource, and acknowledged another version 1 of it. They waited if
-the backup omitted the record. That machine equals one whose data directory was erased, so only a wait beside every empty disk would refuse it. That was not built.
+**A record from a backup.** One snapshot also sufficed if the new machine got its configuration directory, with `membership/`, from a backup. A model that tested the fix
+showed that on real processes, in 2 runs of 2: the former members answered 404 for an acknowledged resource, and acknowledged another version 1 of it.
+
+I had believed that such a machine equals one whose data directory was erased, so that only a wait beside every empty disk would refuse it. Its files are equal, but their inodes are not. The directory now has an empty file,
+whose inode number and birth time the record names. A record that names others counts as absent, so the group waits as beside any reinstalled machine.
+
+| Rejected (by reasoning) | Why |
+| --- | --- |
+| Wait beside every empty disk | A power loss that erases one data directory would need an operator |
+| The file's change time | `chown` changes it, and some container runtimes run that at each start |
+| Also distrust a copy beside a kept data directory | Moving a stopped group to other hosts would need a declaration for each replica |
+
+A record of 0.4.0 names no file until its replica has recovered once under this release. A snapshot of the volume keeps the inode, as does a backup that is written over the existing files.
 
 **Tests.** `ReinstalledMachineTest` has a member that was down and one that was cut off, and both fork without the fix.
-`MachineSnapshotKnownIssueTest.commitsASecondHistoryIfTwoSnapshotsReturnBesideAMemberThatWasRemovedWhileDown` and
-`commitsASecondHistoryIfOneSnapshotReturnsBesideARestoredMembershipRecord` are expected failures.
+`beginsNoHistoryWithASnapshotAndAMembershipRecordFromABackup` and `ProcessEnvironmentTest.keepsTheHostDirectoryIdUntilItsFilesAreRestoredFromACopy` cover the backup.
+The cases of `MachineSnapshotKnownIssueTest`, which all equal a power loss, are expected failures.

@@ -88,7 +88,8 @@ public final class Node {
                         config.getAdminToken(),
                         Duration.ofMillis(Math.max(0, config.getMinBlockIntervalMillis())))
                 .withPledgeMemory(config.getPledgeMemoryGib(), JvmHeap.getEffectiveBytes())
-                .withMaxRules(files.getMaxRules());
+                .withMaxRules(files.getMaxRules())
+                .withPeerContacts(config.getPeerContactsList());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
         environment.setOffloadSettings(new HistoryStores(configFile, config)

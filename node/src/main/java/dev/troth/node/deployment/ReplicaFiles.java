@@ -10,6 +10,7 @@ import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.ReplicaName;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.key.TlsKeys;
+import dev.troth.node.group.MemberAddresses;
 import dev.troth.node.tls.FederationTrustManager;
 import dev.troth.node.tls.TlsIdentity;
 import dev.troth.proto.ApiError;
@@ -20,8 +21,10 @@ import dev.troth.proto.Genesis;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PeerContact;
 import dev.troth.proto.Role;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +58,7 @@ public final class ReplicaFiles {
         this.config = Json.readFile(configFile, NodeConfig.newBuilder()).build();
         requireField("replica_id", config.getReplicaId());
         validateAdminToken();
+        config.getPeerContactsList().forEach(this::validateContact);
         this.federationFile = resolvePath("federation_file", config.getFederationFile());
         this.federation = Json.readFile(federationFile, Federation.newBuilder()).build();
         Rules.decode(federation.getRulesVersion(), federationFile.toString());
@@ -64,6 +68,15 @@ public final class ReplicaFiles {
                     federationFile + " does not list organization_id=" + config.getOrganizationId());
         }
         this.initialKeySet = keySet;
+    }
+
+    private void validateContact(PeerContact contact) {
+        requireField("peer_contacts.organization_id", contact.getOrganizationId());
+        requireField("peer_contacts.replica_id", contact.getReplicaId());
+        if (!MemberAddresses.isValidPeerAddress(contact.getPeerAddress())) {
+            throw new DeploymentException(configFile + ": peer_contacts.peer_address must be host:port, but is "
+                    + InputErrors.quote(contact.getPeerAddress()));
+        }
     }
 
     public NodeConfig getConfig() {

@@ -54,7 +54,7 @@ public final class MemberAddresses {
                 + ", but is " + InputErrors.quote(value);
     }
 
-    private static boolean isValidPeerAddress(String address) {
+    public static boolean isValidPeerAddress(String address) {
         try {
             return HostPort.parse(address).port() > 0;
         } catch (IllegalArgumentException _) {

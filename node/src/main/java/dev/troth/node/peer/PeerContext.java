@@ -115,9 +115,10 @@ final class PeerContext {
         return directory;
     }
 
-    /** Returns the latest members that {@code peerId} has certified. */
+    /** Returns the latest members that {@code peerId} has certified, and its configured contacts. */
     List<Member> listPeerMembers(String peerId) {
-        return directory.selectLatest(peerId, getInboxState().getKeySet(peerId)).getMembersList();
+        return directory.listTargets(
+                peerId, directory.selectLatest(peerId, getInboxState().getKeySet(peerId)));
     }
 
     SpareConnections getSpareConnections() {

@@ -8,6 +8,8 @@ import dev.troth.node.group.MemberAddresses;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.Member;
+import dev.troth.proto.PeerContact;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The key sets that peers have proved ahead of their streams. They only choose the addresses to connect to; slices are
- * verified with the keys that the stream itself delivers. Runs on the sending executor, except for {@link #selectLatest}.
+ * verified with the keys that the stream itself delivers. Runs on the sending executor, except for {@link #selectLatest}
+ * and {@link #listTargets}.
  */
 final class PeerDirectory {
     /** Far above a certificate of five members. It keeps padded ones out of the group's reports. */
@@ -33,6 +36,7 @@ final class PeerDirectory {
     private final List<EpochEnd> pendingEpochEnds = new ArrayList<>();
 
     private final Federation federationFile;
+    private volatile List<PeerContact> contacts = List.of();
 
     PeerDirectory(Federation federationFile) {
         this.federationFile = federationFile;
@@ -44,6 +48,25 @@ final class PeerDirectory {
         return proved != null && proved.getEpoch() > known.getEpoch()
                 ? proved
                 : MemberAddresses.correctAddresses(peerId, known, federationFile);
+    }
+
+    void setContacts(List<PeerContact> contacts) {
+        this.contacts = List.copyOf(contacts);
+    }
+
+    /** Returns the members of {@code keySet}, and then the configured contacts of {@code peerId} that it does not list. */
+    List<Member> listTargets(String peerId, KeySet keySet) {
+        List<Member> targets = new ArrayList<>(keySet.getMembersList());
+        for (PeerContact contact : contacts) {
+            if (contact.getOrganizationId().equals(peerId)
+                    && targets.stream().noneMatch(member -> member.getId().equals(contact.getReplicaId()))) {
+                targets.add(Member.newBuilder()
+                        .setId(contact.getReplicaId())
+                        .setPeerAddress(contact.getPeerAddress())
+                        .build());
+            }
+        }
+        return targets;
     }
 
     /** Skips the certificates that do not end the peer's latest known epoch, and stops at an invalid one. */

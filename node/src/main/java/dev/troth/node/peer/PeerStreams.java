@@ -28,6 +28,7 @@ import dev.troth.proto.GroupReportOrBuilder;
 import dev.troth.proto.Member;
 import dev.troth.proto.MemberStatus;
 import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.PeerContact;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.Retirement;
@@ -72,6 +73,7 @@ public final class PeerStreams implements Projection {
     private final StreamServer server;
     private final ReceptionReporter reporter;
     private final AtomicInteger surveyCount = new AtomicInteger();
+    private final AtomicInteger maxOrganizationCount = new AtomicInteger();
     private final UrgentAnnouncements announcements;
     private final CertificatePrefetcher prefetcher;
     private final AtomicReference<@Nullable StreamReceiver> receiver = new AtomicReference<>();
@@ -112,7 +114,7 @@ public final class PeerStreams implements Projection {
         group = new GroupMonitor(context);
         tunnels = new Tunnels(context, links);
         var confirmations = new RotationConfirmations(context, history, evidenceDisk, diskExecutor);
-        suspensions = new StreamSuspensions(evidence, confirmations);
+        suspensions = new StreamSuspensions(evidence, confirmations, context.getRetirements());
         statuses = new PeerStatusTable(context, evidence, suspensions);
         rollbackDetector = new RollbackDetector(context, history, evidence, confirmations, suspensions, diskExecutor);
         reporter = new ReceptionReporter(receiveExecutor, receiver::get);
@@ -123,10 +125,16 @@ public final class PeerStreams implements Projection {
                 new BacklogReader(context, index, history, diskExecutor),
                 grants,
                 rollbackDetector,
+                suspensions,
                 reporter);
         links.register(
                 GroupChannel.PEER_STATUS,
                 (senderId, message) -> sendExecutor.execute(() -> onGroupReport(senderId, message)));
+    }
+
+    /** Call it before {@link #start}. */
+    public void setContacts(List<PeerContact> contacts) {
+        context.getDirectory().setContacts(contacts);
     }
 
     /** Call it before the first {@link #onCertified}. */
@@ -323,6 +331,22 @@ public final class PeerStreams implements Projection {
         hasCompleteCopy = isComplete;
     }
 
+    /** Returns why this log may be a second history, or an empty string. */
+    public String describeDispute() {
+        String peerId = suspensions.findDisputingPeerId();
+        return peerId == null
+                ? ""
+                : peerId + " holds a certificate of retired keys that contradicts this log, and has not confirmed their"
+                        + " rotation. If this organization was restored from old disks, stop it and restore the lost blocks."
+                        + " Otherwise that peer has the retired keys, and `troth organization retire " + peerId
+                        + "` resumes the service";
+    }
+
+    /** Returns whether a member has reported more admitted organizations than this replica knows. */
+    public boolean lacksAdmittedOrganizations() {
+        return maxOrganizationCount.get() > context.getFederation().getOrganizationsCount();
+    }
+
     /** Returns whether stored evidence has yet to be compared with the blocks that follow. */
     public boolean hasUnresolvedConflicts() {
         return rollbackDetector.hasUnresolvedConflicts();
@@ -357,6 +381,9 @@ public final class PeerStreams implements Projection {
                     .getConflictsByPeer()
                     .forEach((peerId, conflict) -> report.putDisputedCertificates(peerId, conflict.getFirst()));
             rollbackDetector.checkSuspensions();
+            if (context.getChainState() != null) {
+                report.setOrganizationCount(context.getFederation().getOrganizationsCount());
+            }
         }
         if (surveyCount.get() > 0) {
             report.setSurveyingPeers(true);
@@ -423,6 +450,7 @@ public final class PeerStreams implements Projection {
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
         group.onReport(senderId, report);
+        maxOrganizationCount.accumulateAndGet(report.getOrganizationCount(), Math::max);
         context.getReception().onMemberReport(report.getLeaderless());
         report.getConfirmedRotations()
                 .getFingerprintsMap()

@@ -95,7 +95,7 @@ final class ReceivedStream {
         KeySet keySet = context.getDirectory().selectLatest(sender, cursor.getKeySet());
         if (keySet.getEpoch() != routedKeyEpoch) {
             routedKeyEpoch = keySet.getEpoch();
-            routes.setMembers(keySet.getMembersList());
+            routes.setMembers(context.getDirectory().listTargets(sender, keySet));
         }
     }
 

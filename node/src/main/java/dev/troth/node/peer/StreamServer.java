@@ -47,6 +47,7 @@ final class StreamServer {
     private final BacklogReader backlog;
     private final RelayGrants grants;
     private final RollbackDetector rollbackDetector;
+    private final StreamSuspensions suspensions;
     private final ReceptionReporter reporter;
     private final RecentBatches recent = new RecentBatches();
     /** By remote organization, least recently used first. */
@@ -63,7 +64,9 @@ final class StreamServer {
             BacklogReader backlog,
             RelayGrants grants,
             RollbackDetector rollbackDetector,
+            StreamSuspensions suspensions,
             ReceptionReporter reporter) {
+        this.suspensions = suspensions;
         this.context = context;
         this.executor = executor;
         this.group = group;
@@ -224,11 +227,13 @@ final class StreamServer {
             }
             var streamId = new StreamId(request.getSender(), request.getReceiver());
             Session session = sessions.get(streamId);
-            if (session != null && (request.getCancel() || session.subscriptionId != request.getSubscriptionId())) {
+            boolean isCancelled =
+                    request.getCancel() || (isOwnStream && suspensions.isStreamWithheld(request.getReceiver()));
+            if (session != null && (isCancelled || session.subscriptionId != request.getSubscriptionId())) {
                 session.close();
                 session = null;
             }
-            if (request.getCancel()) {
+            if (isCancelled) {
                 return;
             }
             if (isOwnStream && !request.getDisputesInvalidSlices()) {

@@ -7,11 +7,12 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peers whose streams this organization does not receive, because each holds a certificate of retired keys that
  * contradicts its log. Either that peer is faulty, or this log is a second history, which must not take answers that were meant
- * for the first. Thread-safe, except where noted.
+ * for the first. The history is <em>disputed</em> until each of them has confirmed the rotation or is retired. Thread-safe, except where noted.
  */
 final class StreamSuspensions {
     // These start stored descriptions, so they must not change.
@@ -20,15 +21,35 @@ final class StreamSuspensions {
 
     private final EvidenceStore evidence;
     private final RotationConfirmations confirmations;
+    private final RetirementTable retirements;
     private final Map<String, ConflictEvidence> conflictsByPeer = new ConcurrentSkipListMap<>();
 
-    StreamSuspensions(EvidenceStore evidence, RotationConfirmations confirmations) {
+    StreamSuspensions(EvidenceStore evidence, RotationConfirmations confirmations, RetirementTable retirements) {
+        this.retirements = retirements;
         this.evidence = evidence;
         this.confirmations = confirmations;
     }
 
     boolean isSuspended(String peerId) {
         return conflictsByPeer.containsKey(peerId);
+    }
+
+    /** Returns null unless the history is disputed. */
+    @Nullable
+    String findDisputingPeerId() {
+        for (String peerId : conflictsByPeer.keySet()) {
+            if (!retirements.isRetired(peerId)) {
+                return peerId;
+            }
+        }
+        return null;
+    }
+
+    /** A peer that has shown a conflict still gets its stream, so that it either confirms the rotation or repeats its dispute. */
+    boolean isStreamWithheld(String receiver) {
+        return findDisputingPeerId() != null
+                && !isSuspended(receiver)
+                && evidence.getConflicts(receiver).isEmpty();
     }
 
     Map<String, ConflictEvidence> getConflictsByPeer() {

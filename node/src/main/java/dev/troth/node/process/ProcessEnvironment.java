@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.disk.Disk;
+import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Network;
@@ -42,6 +43,9 @@ import org.slf4j.MarkerFactory;
 
 /** The environment of a replica that runs as its own process. It holds an exclusive lock on the data directory. */
 public final class ProcessEnvironment implements Environment, AutoCloseable {
+    /** An empty file that is never written again, so that its attributes identify the host directory. */
+    private static final String MARKER_FILE_NAME = "marker";
+
     /** The exit status after a {@link #halt} that needs an operator: {@code EX_SOFTWARE} of sysexits.h. */
     public static final int HALT_EXIT_STATUS = 70;
 
@@ -149,6 +153,24 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public Disk openHostDisk() {
         return new LocalDisk(createDirectory(hostDirectory), workers::runBlocking);
+    }
+
+    /** No copy sets a file's inode number and birth time. Java reports the modification time where there is no birth time. */
+    @Override
+    public String getHostDirectoryId() {
+        Path marker = hostDirectory.resolve(MARKER_FILE_NAME);
+        if (!Files.exists(marker)) {
+            Disk disk = openHostDisk();
+            try (DiskFile file = disk.open(MARKER_FILE_NAME)) {
+                file.sync();
+            }
+            disk.syncDirectory();
+        }
+        try {
+            return Files.getAttribute(marker, "unix:ino") + "@" + Files.getAttribute(marker, "creationTime");
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + marker + ": " + InputErrors.describeFileFailure(e), e);
+        }
     }
 
     /** Call it before the replica is created. */

@@ -251,6 +251,7 @@ public final class Replica implements ReplicaService {
                 archiveCheck,
                 progress,
                 peers::getMaxReportedHeight,
+                peers::describeDispute,
                 stateTransfer::isCopyingHistory);
         overdueEffects =
                 new OverdueEffectDecliner(environment, replicaId, stages.publish(), links, clock, readiness, router);
@@ -281,6 +282,7 @@ public final class Replica implements ReplicaService {
                 new SiteRecovery(config.federation(), history, initialCertifiedHeight, peers, log),
                 router,
                 stages.publish());
+        peers.setContacts(config.peerContacts());
         peers.setReadBarrier(() -> readCertified(/* stale= */ false, history::getCertifiedHeight));
         addListener(peers);
     }
@@ -416,7 +418,9 @@ public final class Replica implements ReplicaService {
 
     @Override
     public void submit(Caller caller, List<Command> commands, CompletableFuture<List<CommandResult>> result) {
-        if (readiness.isCaughtUp() && progress.getStallReason().isEmpty()) {
+        if (readiness.isCaughtUp()
+                && progress.getStallReason().isEmpty()
+                && (!readiness.isDisputed() || commands.stream().allMatch(Command::hasRetireOrganization))) {
             router.submit(caller, commands, result);
             progress.getPipelineWatchdog().watchResult(result);
         } else {
@@ -444,7 +448,7 @@ public final class Replica implements ReplicaService {
     }
 
     private <T> CompletableFuture<T> guardRead(Supplier<CompletableFuture<T>> read) {
-        return readiness.isCaughtUp()
+        return readiness.isCaughtUp() && !readiness.isDisputed()
                 ? progress.getPipelineWatchdog().guardRequest(read)
                 : CompletableFuture.failedFuture(readiness.createRefusal());
     }

@@ -6,6 +6,7 @@ import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PeerContact;
 import dev.troth.proto.RegisterToken;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,8 @@ public record ReplicaConfig(
         Duration minBlockInterval,
         LogOptions logOptions,
         Rules maxRules,
-        int pledgeMemoryGib) {
+        int pledgeMemoryGib,
+        List<PeerContact> peerContacts) {
 
     /** Uses the default sizes for the Raft log, and allows the newest rules. */
     public ReplicaConfig(
@@ -47,7 +49,8 @@ public record ReplicaConfig(
                 minBlockInterval,
                 LogOptions.DEFAULT,
                 Rules.NEWEST,
-                /* pledgeMemoryGib= */ 0);
+                /* pledgeMemoryGib= */ 0,
+                /* peerContacts= */ List.of());
     }
 
     public ReplicaConfig withMaxRules(Rules rules) {
@@ -60,7 +63,22 @@ public record ReplicaConfig(
                 minBlockInterval,
                 logOptions,
                 rules,
-                pledgeMemoryGib);
+                pledgeMemoryGib,
+                peerContacts);
+    }
+
+    public ReplicaConfig withPeerContacts(List<PeerContact> contacts) {
+        return new ReplicaConfig(
+                federation,
+                organizationId,
+                replicaId,
+                signingKeys,
+                adminToken,
+                minBlockInterval,
+                logOptions,
+                maxRules,
+                pledgeMemoryGib,
+                contacts);
     }
 
     /** Throws {@link IllegalArgumentException} if {@code gib} exceeds the default, and {@code heapBytes} cannot hold it. */
@@ -80,7 +98,8 @@ public record ReplicaConfig(
                 minBlockInterval,
                 logOptions,
                 maxRules,
-                gib);
+                gib,
+                peerContacts);
     }
 
     public Rules getInitialRules() {

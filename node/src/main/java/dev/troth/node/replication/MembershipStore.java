@@ -24,6 +24,7 @@ final class MembershipStore {
     private final GroupMesh mesh;
     private final RecordFile<MembershipRecord> dataCopy;
     private final RecordFile<MembershipRecord> hostCopy;
+    private final String hostDirectoryId;
     private VoterSet voters;
     private @Nullable MemberDirectory savedMemberDirectory;
 
@@ -32,6 +33,7 @@ final class MembershipStore {
         this.mesh = mesh;
         dataCopy = openCopy(environment.openDisk(DIRECTORY_NAME));
         hostCopy = openCopy(environment.openHostDisk());
+        hostDirectoryId = environment.getHostDirectoryId();
         voters = new VoterSet(LogPosition.EMPTY, initialVoterIds);
         for (var copy : List.of(dataCopy, hostCopy)) {
             MembershipRecord stored = copy.getRecord();
@@ -47,9 +49,13 @@ final class MembershipStore {
         return dataCopy.getRecord() != null;
     }
 
-    /** Every voter has written this copy, so its absence shows that the whole machine was replaced. */
+    /**
+     * Every voter has written this copy, so its absence shows that the whole machine was replaced. One that was restored from a
+     * backup does not count, because it can lack later changes of the voters.
+     */
     boolean hasHostCopy() {
-        return hostCopy.getRecord() != null;
+        MembershipRecord record = hostCopy.getRecord();
+        return record != null && record.getHostDirectoryId().equals(hostDirectoryId);
     }
 
     VoterSet getVoters() {
@@ -63,6 +69,7 @@ final class MembershipStore {
         MembershipRecord record = MembershipRecord.newBuilder()
                 .setVoters(voters.encode())
                 .setMemberDirectory(memberDirectory.encode())
+                .setHostDirectoryId(hostDirectoryId)
                 .build();
         hostCopy.write(record);
         dataCopy.write(record);

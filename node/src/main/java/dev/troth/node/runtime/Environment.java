@@ -54,6 +54,9 @@ public interface Environment {
     /** Opens a directory for small files, which is kept with the replica's keys and outlives the data directory. */
     Disk openHostDisk();
 
+    /** Returns an id of that directory which a copy of its files does not have. A snapshot of the whole volume has it. */
+    String getHostDirectoryId();
+
     default int getBlocksPerSegment() {
         return BlockArchive.BLOCKS_PER_SEGMENT;
     }

@@ -16,6 +16,7 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PeerContact;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -216,6 +217,24 @@ class ReplicaFilesTest {
                 System.exit(1);
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', replica-4, host:7000, organization_id",
+        "south, '', host:7000, replica_id",
+        "south, replica-4, host, peer_address"
+    })
+    void refusesAMalformedPeerContact(String organizationId, String replicaId, String address, String field) {
+        ConfigFiles.writePublic(
+                directory.resolve("north/replica-1/node.json"),
+                openReplica("north").getConfig().toBuilder()
+                        .addPeerContacts(PeerContact.newBuilder()
+                                .setOrganizationId(organizationId)
+                                .setReplicaId(replicaId)
+                                .setPeerAddress(address)));
+
+        assertThatThrownBy(() -> openReplica("north")).hasMessageContaining("peer_contacts." + field);
     }
 
     @Test

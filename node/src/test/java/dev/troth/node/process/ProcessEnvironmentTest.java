@@ -8,11 +8,15 @@ import dev.troth.node.runtime.RecoverableCorruptionException;
 import dev.troth.node.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +72,26 @@ class ProcessEnvironmentTest {
         }
         try (var environment = createEnvironment(directory)) {
             assertThatCode(() -> environment.lockMembershipRecord(lockFile)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void keepsTheHostDirectoryIdUntilItsFilesAreRestoredFromACopy() throws IOException {
+        String expectedId;
+        try (var environment = createEnvironment(directory)) {
+            expectedId = environment.getHostDirectoryId();
+        }
+        Path marker;
+        try (Stream<Path> paths = Files.walk(directory)) {
+            marker = paths.filter(path -> path.endsWith("marker")).findFirst().orElseThrow();
+        }
+        Files.setPosixFilePermissions(marker, PosixFilePermissions.fromString("rw-------"));
+
+        try (var environment = createEnvironment(directory)) {
+            assertThat(environment.getHostDirectoryId()).isEqualTo(expectedId);
+            Path backup = Files.copy(marker, marker.resolveSibling("backup"), StandardCopyOption.COPY_ATTRIBUTES);
+            Files.move(backup, marker, StandardCopyOption.REPLACE_EXISTING);
+            assertThat(environment.getHostDirectoryId()).isNotEqualTo(expectedId);
         }
     }
 

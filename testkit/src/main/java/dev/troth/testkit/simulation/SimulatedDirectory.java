@@ -13,6 +13,19 @@ final class SimulatedDirectory {
     /** The entries as of the last sync, then after each later change. */
     private final List<SortedMap<String, SimulatedFile>> versions = new ArrayList<>(List.of(new TreeMap<>()));
 
+    private String id = "";
+
+    String getId() {
+        return id;
+    }
+
+    /** Returns a directory with the same files and another id. */
+    SimulatedDirectory copyFiles() {
+        SimulatedDirectory copy = copy();
+        copy.id = id + "/copy";
+        return copy;
+    }
+
     List<String> listFiles() {
         return List.copyOf(versions.getLast().keySet());
     }
@@ -55,6 +68,7 @@ final class SimulatedDirectory {
 
     SimulatedDirectory copy() {
         var copy = new SimulatedDirectory();
+        copy.id = id;
         versions.getLast().forEach((name, file) -> copy.versions.getLast().put(name, file.copy()));
         return copy;
     }

@@ -124,6 +124,11 @@ final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public String getHostDirectoryId() {
+        return machine.getStorage().getHostDirectoryId();
+    }
+
+    @Override
     public int getBlocksPerSegment() {
         return machine.getBlocksPerSegment();
     }

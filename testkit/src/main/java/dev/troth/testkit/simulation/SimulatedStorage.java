@@ -136,9 +136,18 @@ public final class SimulatedStorage {
         durableBatchCount = stateBatches.size();
     }
 
-    /** Rolls the host directory back, as restoring a replica's keys from a backup does. */
+    /** Rolls the host directory back, as restoring a snapshot of its volume does. */
     public void restoreHostDirectory(Snapshot snapshot) {
         hostDirectory = snapshot.hostDirectory.copy();
+    }
+
+    /** Copies the host directory's files from {@code snapshot}, as restoring a replica's configuration from a backup does. */
+    public void restoreHostFiles(Snapshot snapshot) {
+        hostDirectory = snapshot.hostDirectory.copyFiles();
+    }
+
+    String getHostDirectoryId() {
+        return hostDirectory.getId();
     }
 
     /** Empties the host directory, as installing a replica's keys on a new machine does. */

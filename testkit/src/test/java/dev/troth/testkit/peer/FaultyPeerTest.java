@@ -325,6 +325,22 @@ class FaultyPeerTest {
         assertThat(halted).hasSizeGreaterThanOrEqualTo(2).allMatch(replica -> replica.haltCauses.size() == 2);
     }
 
+    @Test
+    void withholdsADisputedHistoryFromThePeersThatHaveNotSeenTheFirst() {
+        sender.sendBatch(receiver, 5, 16, true);
+        federation.runForMillis(5_000);
+        restartSenderWithAnEmptyLog();
+        sender.rotateKeys();
+        federation.runForMillis(30_000);
+        int receivedCount = third.getReceivedMessages(sender).size();
+
+        sender.sendMessage(third);
+        federation.runForMillis(10_000);
+
+        assertThat(sender.replicas).allMatch(replica -> replica.haltCauses.isEmpty());
+        assertThat(third.getReceivedMessages(sender)).hasSize(receivedCount);
+    }
+
     private void restartSenderWithAnEmptyLog() {
         for (ScriptedReplica replica : sender.replicas) {
             replica.machine.crash();

@@ -16,7 +16,6 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,10 +133,11 @@ class RetiredKeysTest {
         federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
         federation.awaitDeliveryMillis(receiver, sender);
         assertThat(countHaltedReplicas()).isZero();
+        federation.runForMillis(2_000);
+        assertThat(sender.replicas)
+                .allMatch(replica -> replica.streams.describeDispute().isEmpty());
     }
 
-    /** Passes while a second history with rotated keys is not halted. */
-    @Tag("known-issue")
     @ParameterizedTest
     @CsvSource({"false,20", "true,20", "true,1", "true,5", "false,4"})
     void suspendsTheOnlyPeerOfARotatedSecondHistory(boolean hasLostRotation, int messageCount) {
@@ -162,6 +162,7 @@ class RetiredKeysTest {
         assertThat(sender.getReceivedMessages(receiver)).hasSize(receivedCount);
         for (int index = 0; index < sender.replicas.size(); index++) {
             PeerStatus status = sender.getPeerStatus(index, receiver);
+            assertThat(sender.replicas.get(index).streams.describeDispute()).startsWith(receiver.id + " holds");
             assertThat(status.getReachability()).isEqualTo(Reachability.REACHABILITY_UNREACHABLE);
             assertThat(status.getConflictsList())
                     .anyMatch(conflict -> conflict.getDescription().contains("its stream is suspended"));

@@ -15,6 +15,7 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PeerContact;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.Slice;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An organization of three replicas whose log, leader and outgoing messages the test controls. It runs no Raft. */
 final class ScriptedGroup {
+    /** Each replica reads them at its start. */
+    final List<PeerContact> contacts = new ArrayList<>();
+
     private static final int REPLICA_COUNT = 3;
 
     final String id;

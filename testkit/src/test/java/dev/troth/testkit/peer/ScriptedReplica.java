@@ -63,6 +63,7 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
         streams = new PeerStreams(
                 environment, group.id, machine.getReplicaId(), group.federation, this, this, store, group::listKeys);
         environment.getNetwork().setFederation(group.getFederation());
+        streams.setContacts(group.contacts);
         streams.start();
         environment.getNetwork().listen(streams::accept);
         environment.createExecutor("replica").repeat(STEP_INTERVAL, this::step);

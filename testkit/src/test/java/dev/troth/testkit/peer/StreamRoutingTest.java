@@ -2,10 +2,10 @@ package dev.troth.testkit.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.proto.PeerContact;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -125,10 +125,10 @@ class StreamRoutingTest {
         }
     }
 
-    /** Passes while the fault exists: neither organization knows an address at which the other still listens. */
-    @Test
-    @Tag("known-issue")
-    void peersThatBothReplacedAllReplicasFindEachOtherOnlyThroughARelay() {
+    /** Neither organization knows an address at which the other still listens. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void peersThatBothReplacedAllReplicasFindEachOtherThroughARelayOrOneContact(boolean usesContact) {
         List<SimulatedMachine> relayMachines = federation.groups.stream()
                 .filter(group -> !group.equals(sender) && !group.equals(receiver))
                 .flatMap(group -> group.listMachines().stream())
@@ -140,9 +140,21 @@ class StreamRoutingTest {
         federation.runForMillis(60_000);
 
         assertThat(receiver.getReceivedMessages(sender)).isEmpty();
-        relayMachines.forEach(SimulatedMachine::resume);
+        if (usesContact) {
+            SimulatedMachine contact = sender.replicas.getLast().machine;
+            receiver.contacts.add(PeerContact.newBuilder()
+                    .setOrganizationId(sender.id)
+                    .setReplicaId(contact.getReplicaId())
+                    .setPeerAddress(contact.getAddress())
+                    .build());
+            receiver.listMachines().forEach(SimulatedMachine::crash);
+            receiver.replicas.forEach(ScriptedReplica::start);
+        } else {
+            relayMachines.forEach(SimulatedMachine::resume);
+        }
         federation.runForMillis(60_000);
         assertThat(receiver.getReceivedMessages(sender)).isEqualTo(sender.getSentMessages(receiver));
+        assertThat(sender.getReceivedMessages(receiver)).isEqualTo(receiver.getSentMessages(sender));
     }
 
     @Test

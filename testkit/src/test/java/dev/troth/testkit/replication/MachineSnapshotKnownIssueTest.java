@@ -47,7 +47,7 @@ class MachineSnapshotKnownIssueTest {
 
     /** The removed replicas have the disks that a power loss with one erased data directory would leave. */
     @Test
-    void commitsASecondHistoryIfOneSnapshotReturnsBesideARestoredMembershipRecord() {
+    void commitsASecondHistoryIfTwoSnapshotsReturnAndOneHasNoDataDirectory() {
         var group = SimulatedGroup.start(1, 3);
         List<TestReplica> removed = group.getMembers();
         ReinstalledMachineTest.replaceMembersAndRestoreMachines(

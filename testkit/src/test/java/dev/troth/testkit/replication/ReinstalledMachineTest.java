@@ -25,6 +25,20 @@ class ReinstalledMachineTest {
     }
 
     @Test
+    void beginsNoHistoryWithASnapshotAndAMembershipRecordFromABackup() {
+        var group = SimulatedGroup.start(1, 3);
+        List<TestReplica> removed = group.getMembers();
+        replaceMembersAndRestoreMachines(group, replica -> replica.getMachine().losePower());
+        TestReplica.Backup backup = removed.getLast().takeBackup();
+        eraseMachine(removed.getLast());
+        removed.getLast().getMachine().getStorage().restoreHostFiles(backup.storage());
+        removed.forEach(TestReplica::start);
+
+        group.assertNotCommitting();
+        assertThat(removed).noneMatch(TestReplica::isRecovered);
+    }
+
+    @Test
     void beginsNoHistoryWithASnapshotAndAMemberThatWasRemovedWhileCutOff() {
         var group = SimulatedGroup.start(1, 3);
         List<TestReplica> removed = group.getMembers();

@@ -62,6 +62,11 @@ final class SyncTimingEnvironment implements Environment {
     }
 
     @Override
+    public String getHostDirectoryId() {
+        return delegate.getHostDirectoryId();
+    }
+
+    @Override
     public StateStore openStateStore() {
         return delegate.openStateStore();
     }

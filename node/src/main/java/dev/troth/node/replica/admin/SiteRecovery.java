@@ -90,6 +90,11 @@ public record SiteRecovery(
         if (!remaining.mayLackBlocks()) {
             return List.of();
         }
+        if (peers.lacksAdmittedOrganizations()) {
+            throw createRefusal(
+                    "the log has admitted an organization that this replica's federation file lacks, and which"
+                            + " it therefore cannot ask. Restart it with a file that lists every admitted organization");
+        }
         // The end of a log can be uncommitted, and a replica without that log cannot compare it.
         long certifiedHeight = Math.max(remaining.certifiedHeight(), peers.getMaxReportedHeight());
         headers.forEach((peerId, header) -> {

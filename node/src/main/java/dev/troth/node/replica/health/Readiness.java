@@ -18,6 +18,7 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Tracks whether a replica may answer, and explains why not. A replica cannot tell that its disk is old, so after every
@@ -42,6 +43,7 @@ public final class Readiness {
     private final InitialArchiveCheck archiveCheck;
     private final ProgressMonitor progress;
     private final LongSupplier maxReportedHeight;
+    private final Supplier<String> disputeReason;
     private final BooleanSupplier isCopyingHistory;
     private volatile long requiredHeight = Long.MAX_VALUE;
     private volatile long publishedHeight;
@@ -61,7 +63,9 @@ public final class Readiness {
             InitialArchiveCheck archiveCheck,
             ProgressMonitor progress,
             LongSupplier maxReportedHeight,
+            Supplier<String> disputeReason,
             BooleanSupplier isCopyingHistory) {
+        this.disputeReason = disputeReason;
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
         this.executor = executor;
@@ -133,6 +137,11 @@ public final class Readiness {
 
     public boolean isCaughtUp() {
         return publishedHeight >= Math.max(requiredHeight, getGroupHeight() - MAX_LAG_BLOCKS);
+    }
+
+    /** Returns whether the log may be a second history. The replica then answers nothing but the retirement of a peer. */
+    public boolean isDisputed() {
+        return !disputeReason.get().isEmpty();
     }
 
     /** This replica's log knows only of the commits whose entries have reached it. */
@@ -216,6 +225,10 @@ public final class Readiness {
         }
         if (!isCaughtUp()) {
             return "it is catching up: certified_height=" + publishedHeight + " committed_height=" + getGroupHeight();
+        }
+        String dispute = disputeReason.get();
+        if (!dispute.isEmpty()) {
+            return dispute;
         }
         KeySet keySet = getKeySet();
         if (!signer.canSign(keySet.getMembersList())) {

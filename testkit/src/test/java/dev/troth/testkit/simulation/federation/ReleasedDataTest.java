@@ -260,7 +260,8 @@ class ReleasedDataTest {
                             Duration.ZERO,
                             LOG_OPTIONS,
                             Rules.NEWEST,
-                            /* pledgeMemoryGib= */ 0));
+                            /* pledgeMemoryGib= */ 0,
+                            /* peerContacts= */ List.of()));
             replicas.add(replica);
             serviceByOrganization.put(organizationId, new TrothService(environment, replica));
             replica.start();

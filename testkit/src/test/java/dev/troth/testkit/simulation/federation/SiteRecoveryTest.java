@@ -139,6 +139,17 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void refusesToDeclareAnEmptyDiskWhoseFederationFileLacksAnAdmittedOrganization() {
+        var newcomer = new SimulatedOrganization(context, "org-3", 3, monitor);
+        call(survivor, service -> service.addOrganization(ADMIN, newcomer.getDescription()));
+        simulation.runFor(ofSeconds(2));
+        losePair();
+        restorePair();
+
+        assertDiskRefusal("federation file lacks");
+    }
+
+    @Test
     void declaresOneReinstalledMachineOfThreeWhileThePeerIsSilent() {
         network.isolate(home.getMachines());
         List<Runnable> restarts = participant.getReplicas().stream()
