@@ -15,9 +15,9 @@ One that still lacks its grant when the wait ends is `UNCONFIRMED`. `taken_by` t
 | Keep intents, and only wait for `attainable_kw` | An intent also blocks an earlier round's recall. Two rounds that each intend what the other waits for would deadlock until grace ends |
 | Keep the early finalization, and call the pledge `UNCONFIRMED` | The pledge is still lost within grace |
 | No intents, and nothing else | It brings back the gridlock: behind one stalled round, every round of a chain with a short `decide_by` waits, and expires |
-| **No intents, and the wait for a grant ends at the cutoff before `decide_by`** | Chains resolve one round after another |
+| **No intents, and the wait for a rival ends at the cutoff before `decide_by`** | Chains resolve one round after another |
 
-So a round that meets its target no longer expires at `decide_by` for a grant that it does not need. `finalizesEveryRoundOfAChainBehindAStalledRoundBeforeDecideBy` has 20 such rounds.
+So a round that meets its target no longer expires at `decide_by` for a grant that a rival holds. My first version ended every wait at that cutoff, and `WindowEndTest` showed a paused owner losing a pledge that used to count. `finalizesEveryRoundOfAChainBehindAStalledRoundBeforeDecideBy` has 20 such rounds.
 
 **Tests.** `GrantPriorityTest.commitsAPledgeWhoseRivalIsCancelledWithinGrace`, `GrantTest.namesOnlyTheRoundThatHasTakenCapacity`, and `JUSTIFIED_EXCLUSION` in the Spin model, which
 catches version 4's rule as a planted bug. The history checker and the promise check no longer accept an intent, or a timed-out request, as the cause of `CAPACITY_TAKEN`.

@@ -148,12 +148,12 @@ final class ClosingModel {
         if (attempt == 0 || parked) {
             violations.add(GRANTS, "round %s %s outside an attempt", round.id, step);
         }
-        if (hasGrantWaitEnded() || claimsByResource.isEmpty()) {
+        if (graceElapsed || claimsByResource.isEmpty()) {
             return;
         }
         BitSet possible = createSearch(claim -> claim.attainableKw).solveFitting(new BitSet());
         claimsByResource.forEach((resourceId, claim) -> {
-            if (claim.grantedKw < Math.min(getAwaitedKw(claim), claim.sumKw(possible))) {
+            if (!hasGrantWaitEnded(claim) && claim.grantedKw < Math.min(getAwaitedKw(claim), claim.sumKw(possible))) {
                 violations.add(
                         DISPOSITIONS, "round %s %s within grace, without its grant on %s", round.id, step, resourceId);
             }
@@ -165,8 +165,9 @@ final class ClosingModel {
         return round.blockVersion.includesVersion5() ? claim.attainableKw : claim.expectedKw;
     }
 
-    boolean hasGrantWaitEnded() {
-        return graceElapsed || (round.blockVersion.includesVersion5() && isPastCutoff(getLimitMillis()));
+    boolean hasGrantWaitEnded(HomeClaim claim) {
+        return graceElapsed
+                || (round.blockVersion.includesVersion5() && claim.isAnswered && isPastCutoff(getLimitMillis()));
     }
 
     private boolean isPastCutoff(long limitMillis) {
@@ -215,6 +216,7 @@ final class ClosingModel {
                     leadMillis);
         }
         claim.sequence = request.getSequence();
+        claim.isAnswered = false;
         claim.grantedKw = Math.min(claim.grantedKw, request.getKeepKw());
     }
 
@@ -229,6 +231,7 @@ final class ClosingModel {
                     GRANTS, "round %s took %s from %s, which answers no request", round.id, Json.print(report), sender);
         } else if (report.getSequence() == claim.sequence) {
             claim.grantedKw = report.getGrantedKw();
+            claim.isAnswered = true;
             if (!report.getEarly()) {
                 claim.expectedKw = report.getExpectedKw();
                 claim.attainableKw = report.getAttainableKw();

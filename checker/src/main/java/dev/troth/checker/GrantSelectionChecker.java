@@ -136,7 +136,10 @@ final class GrantSelectionChecker implements SelectionChecker {
                     case DISPOSITION_UNCONFIRMED ->
                         !pledge.withdrawn
                                 && isExpected.test(pledge)
-                                && (limited || (closing.hasGrantWaitEnded() && !isGranted.test(pledge)));
+                                && (limited
+                                        || (pledge.claim != null
+                                                && closing.hasGrantWaitEnded(pledge.claim)
+                                                && !isGranted.test(pledge)));
                     case DISPOSITION_WITHDRAWN -> pledge.withdrawn;
                     case DISPOSITION_DECLINED -> pledge.leftOut;
                     default -> false;

@@ -116,6 +116,10 @@ final class Claim {
         return keepKw < grantedKw;
     }
 
+    boolean isUnanswered() {
+        return unanswered;
+    }
+
     boolean isWaiting() {
         return waiting;
     }

@@ -125,15 +125,15 @@ public final class ClosingEvaluation {
         return !awaitsGrants() && !awaitsMeritOrder(state.getAttemptStartMillis());
     }
 
-    /** The cutoff precedes {@code decide_by}, so a chain of waits behind a stalled round expires no round that meets its target. */
+    /** A wait for a rival ends before {@code decide_by}, so a chain behind a stalled round expires no round that meets its target. */
     private boolean awaitsGrants() {
         if (!home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS)) {
             return claims.stream().anyMatch(claim -> !claim.isComplete(neededKw[claim.index]));
         }
-        return home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis())
-                && claims.stream()
-                        .anyMatch(claim ->
-                                claim.getGrantedKw() < Math.min(claim.getAttainableKw(), neededKw[claim.index]));
+        boolean awaitsRivals = home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis());
+        return claims.stream()
+                .filter(claim -> awaitsRivals || claim.isUnanswered())
+                .anyMatch(claim -> claim.getGrantedKw() < Math.min(claim.getAttainableKw(), neededKw[claim.index]));
     }
 
     /** A capped round waits for every owner that may answer in time, or it would call pledges in the order of the answers. */
