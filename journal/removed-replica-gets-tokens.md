@@ -26,3 +26,4 @@ So replacing the CA remains the remedy for a lost or stolen host. The same holds
 **Cost.** A replica whose members are all down opens its API up to 2 s later. A removed replica has no status and no metrics; its log says why.
 
 **Tests.** `RemovedReplicaTest.acceptsNoConnectionOfAPlainHttpsClientUntilItIsAddedAgain` and `RevokedReplicaTest.aReplicaThatWasRemovedWhileDownRemembersThatAtItsNextStart`.
+`RemovedReplicaTest.givesTheTokenOfAPlainHttpsClientToWhoeverHasItsTlsKey` shows what is open.

@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A server with the TLS key of a replaced replica listens at its URL, and answers 404, as release 0.3.0 would. */
@@ -114,6 +115,29 @@ class RemovedReplicaTest {
 
             commands.succeed("replica add " + directory.resolve("replica-1") + OPTIONS);
             waitUntil(isAnswered);
+        }
+    }
+
+    /** It passes only while its fault exists: a certificate does not show whether its replica is still a member. */
+    @Test
+    @Tag("known-issue")
+    void givesTheTokenOfAPlainHttpsClientToWhoeverHasItsTlsKey() throws Exception {
+        Path directory = cluster.getDirectory().resolve("org-01");
+        URI removedUrl = URI.create(
+                cluster.getOrganization("org-01").getReplica("replica-1").getUrl());
+        replaceFirstReplica(directory);
+        commands.succeed("cluster stop --only org-01:replica-1");
+        var request = HttpRequest.newBuilder(removedUrl.resolve("/metrics")).header("Authorization", "Bearer secret");
+        Vertx vertx = Vertx.vertx();
+        try (HttpClient http = HttpTestClient.connect(cluster, "org-01", 1, HttpClient.Version.HTTP_1_1)
+                .http()) {
+            startRecorder(vertx, directory.resolve("replica-1"), removedUrl);
+
+            http.send(request.build(), HttpResponse.BodyHandlers.discarding());
+
+            assertThat(authorizations).contains("Bearer secret");
+        } finally {
+            vertx.close().await();
         }
     }
 
