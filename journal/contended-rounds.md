@@ -105,12 +105,12 @@ A model that reviewed this journal listed the inverted priority as a wrong outco
 No prediction can be certain. A report is capped at the claim's total, so the home does not know what is left after its own rounds commit, and another home's round can release capacity.
 Holding the winner back until the yielding round has aborted needs that owner's report, which is the round trip that yielding saves.
 
-Without any yield, a chain takes about 1.5 round trips a round, and with a `decide_by` of 1 s most of 40 rounds would expire, with no fault at all. That is worse than an inversion, in which as many rounds finalize.
+Without any yield, a chain takes about 1.5 round trips a round, and with a `decide_by` of 1 s, 28 of 40 rounds expired and 6 finalized in place of 20, with no fault at all. That is worse than an inversion, in which as many rounds finalize.
 So with `YIELDS_ONLY_NEAR_LIMIT` rounds yield only if some round of the prediction has less than 1 s left for each link before it. A round whose window ends an hour later yields only 3,600 links down a chain.
 
 **Tests.** `GrantPriorityTest.finalizesTheEarlierRoundOfAChainAfterACancellation`, and `ContendedChainTest.decidesAChainAtOnceIfWaitingWouldReachDecideBy`. The remaining inversion has an expected-failure test in `GrantPriorityTest`.
 
-**Cost.** Without a near limit, `ContendedChainTest`'s 40 rounds take seconds again, as in version 3, in place of 400 ms.
+**Cost.** Without a near limit, `ContendedChainTest`'s 40 rounds take 3,295 ms in place of 175 ms. Version 3 takes 3,533 ms.
 
 ## Chains of several homes, in rules version 5
 
