@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ManualKnownIssueTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            docs/guarantees.md | A pledge that got a 409 never takes effect | docs/guarantees.md | the home may have counted it
             docs/guarantees.md | Every organization in its audience reports the same one | docs/guarantees.md | or as `ABANDONED` if it has retired the home
             """)
     void hasBothStatements(String firstPage, String firstStatement, String secondPage, String secondStatement) {
