@@ -25,3 +25,8 @@ An empty replica knows only the peers in its federation file. Members now report
 `declaresEmptyDisksOnceEveryPeerReportsNoLaterBlock` replaces a test that required a declaration to pass beside a silent peer.
 
 **Cost.** Such a declaration waits for a peer that is down or runs 0.3.0. A recovery beside a peer that is only down still waits: that peer may be the only holder of a block.
+
+**Still open.** A replica that has kept its disk asks no peer, so a snapshot can be falsely declared intact although a running peer has a later block.
+`SiteRecoveryTest.forksIfASnapshotIsDeclaredAlthoughThePeerHasALaterBlock` is the expected failure. Dropping the condition `hasKeptOwnDisk` from `findRemainingHistory`, while still passing a silent peer, refused that case.
+But two fault tests then failed, which allow a declaration 100 ms to take effect: `DiskDeclarationTest.haltsIfTheDiskFailsWhileItRemovesALoggedDeclaration` and
+`LostLogTest.leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted`. Ending the survey at the last answer, instead of at its next 500 ms tick, did not help. The change was left out until they are replaced.

@@ -13,4 +13,5 @@ effect without a block.
 **Cost** (argued). A lone replica whose clock is ahead can refuse a valid token with an expiry. The error advises a token without one, and one such admin token always exists.
 
 A second model confirmed that refusal on real processes, with the clock 120 s ahead and a token valid for under 100 s. A token valid for an hour, and one without an expiry, were accepted.
+No rule can accept that token and refuse an expired one. A lone replica has the same disk, token and clock reading whether its clock is right and the token has expired, or the clock is ahead.
 Expected failure: `TokenRotationTest.refusesAValidTokensDeclarationIfALoneReplicasClockIsAhead`.

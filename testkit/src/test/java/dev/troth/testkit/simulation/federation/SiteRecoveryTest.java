@@ -149,6 +149,24 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertDiskRefusal("federation file lacks");
     }
 
+    /** Passes while the declaration of a kept disk asks no peer. */
+    @Test
+    @Tag("known-issue")
+    void forksIfASnapshotIsDeclaredAlthoughThePeerHasALaterBlock() {
+        SimulatedReplica rolledBack = pair.getFirst();
+        SimulatedStorage.Snapshot snapshot = takeSnapshot(rolledBack);
+        sendPledgeWithoutSurvivor();
+        pair.getLast().decommission();
+        Runnable restart = rolledBack.beginOutage(SimulatedMachine::losePower);
+        restoreMachine(rolledBack, snapshot);
+        network.heal();
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+
+        assertThatThrownBy(() -> await(declare(rolledBack, createRequest())))
+                .hasStackTraceContaining("was certified with two different headers");
+    }
+
     @Test
     void declaresOneReinstalledMachineOfThreeWhileThePeerIsSilent() {
         network.isolate(home.getMachines());
