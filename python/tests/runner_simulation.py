@@ -44,6 +44,7 @@ class Simulation(Device):
         self.second = self.skew = self.request_count = self.disruption_second = 0
         self.failing_stop_count = 0
         self.rules_version = 5
+        self.recovery_count = self.page_size = 0
         # The effects whose pledge was read after their last response. Any other acknowledgement is a renewal.
         self.fetched_ids = set()
         self.flags, self.running_ids, self.warned_ids, self.declined_ids = set(), set(), set(), set()
@@ -118,9 +119,18 @@ class Simulation(Device):
     def apply_command(self, name, *arguments):
         effect_id = f"own:{arguments[0]}" if arguments else ""
         match name, *arguments:
-            case "issue", _, start, end:
-                self.pledges[effect_id] = {"start": int(start), "end": int(end)}
+            case "issue", _, start, end, *kw:
+                self.pledges[effect_id] = {"start": int(start), "end": int(end), "kw": int(kw[0]) if kw else 1}
                 self.feed.append(("effects", self.create_entry(effect_id, id=effect_id)))
+            case "history", count:
+                for index in range(int(count)):
+                    self.apply_command("issue", f"old{index}", "-20", "-10")
+                    self.pledges[f"own:old{index}"]["effect_response"] = "ACKNOWLEDGED"
+            case "page_size", size:
+                self.page_size = int(size)
+            case ("recover_site",):
+                self.feed, self.pledges, self.read_count = [], {}, 0
+                self.recovery_count += 1
             case "decline", _:
                 self.decline_effect(effect_id)
             case "lose_condition", _:
@@ -158,7 +168,7 @@ class Simulation(Device):
     def create_entry(self, pledge_id, **fields):
         pledge = self.pledges[pledge_id]
         window = {"start": format_time(pledge["start"]), "end": format_time(pledge["end"])}
-        return {"round_id": "home:round", "resource": RESOURCE_ID, "kw": 1, "window": window, **fields}
+        return {"round_id": "home:round", "resource": RESOURCE_ID, "kw": pledge["kw"], "window": window, **fields}
 
     def add_entry(self, kind, effect_id, **fields):
         self.feed.append((kind, self.create_entry(effect_id, effect_id=effect_id, **fields)))
@@ -206,11 +216,16 @@ class Simulation(Device):
     def list_effects(self, resource, after="", wait=0, *, include_warnings=None, active=False):
         if active:
             return self.serve_request(self.list_active_effects)
-        if after == "foreign":
+        prefix = f"{self.recovery_count}:"
+        if after and not after.startswith(prefix):
             raise ApiError("INVALID_ARGUMENT", "after is foreign", retryable=False)
-        position = int(after or 0)
+        position = int(after.removeprefix(prefix) or 0)
+        if "slow pages" in self.flags and position + self.page_size < len(self.feed):
+            self.sleep(6_000)
         entries = self.serve_request(lambda: self.feed[position:], wait, lambda: len(self.feed) > position)
-        self.read_count = len(self.feed)
+        entries = entries[: self.page_size or None]
+        end_position = position + len(entries)
+        self.read_count = max(self.read_count, end_position)
         if self.text:
             self.flags.discard("forgetful")
         if entries and "cut_after_page" in self.flags:
@@ -218,7 +233,7 @@ class Simulation(Device):
             self.apply_command("link", "down")
         kinds = ("effects", "notices", "warnings") if include_warnings else ("effects", "notices")
         page = {name: [entry for kind, entry in entries if kind == name] for name in kinds}
-        return {**page, "next_cursor": str(len(self.feed))}
+        return {**page, "next_cursor": f"{prefix}{end_position}", "has_more": end_position < len(self.feed)}
 
     def list_active_effects(self):
         effects = [
@@ -231,6 +246,8 @@ class Simulation(Device):
         return {"effects": effects, "next_cursor": "0"}
 
     def get_pledge(self, round_id, name, with_product):
+        if "slow history" in self.flags and name.startswith("old"):
+            self.advance_second()
         pledge = self.serve_request(lambda: dict(self.pledges[f"own:{name}"]))
         self.fetched_ids.add(f"own:{name}")
         if f"unverifiable {name}" in self.flags:
@@ -240,7 +257,12 @@ class Simulation(Device):
     def respond_to_effect(self, effect_id, response, reason="", instance="", valid_for=0):
         if valid_for and self.rules_version < 5:
             raise InvariantViolation(f"valid_for was sent at rules_version={self.rules_version}")
-        return self.serve_request(lambda: self.apply_response(effect_id, response, reason, instance, valid_for))
+        pledge = self.serve_request(lambda: self.apply_response(effect_id, response, reason, instance, valid_for))
+        if "cut_after_response" in self.flags:
+            self.flags.remove("cut_after_response")
+            self.apply_command("link", "down")
+            raise ApiError("UNAVAILABLE", "the response is lost", retryable=True)
+        return pledge
 
     def apply_response(self, effect_id, response, reason, instance, valid_for):
         pledge = self.pledges[effect_id]
@@ -294,7 +316,7 @@ class Simulation(Device):
         self.apply_command("file", "lost")
 
     def on_start(self, effect):
-        self.record("start", effect["id"])
+        self.record("start", effect["id"], f"kw={effect['kw']}" if effect["kw"] != 1 else "")
         if f"fail_starts {effect['id'][4:]}" in self.flags:
             self.apply_command("start_failed")
             raise OSError("the inverter does not answer")

@@ -305,7 +305,7 @@ class ExampleAgentTest(unittest.TestCase):
         self.client.respond_to_effect.side_effect = UnknownResultError("timeout")
         self.run_agent([create_page("1"), create_page("2", create_effect("a")), END_OF_SCRIPT])
         self.assertEqual(self.actions, [])
-        self.assertRegex(self.cursor_file.read_text(), '^2\neffect PENDING .*"own:a"')
+        self.assertRegex(self.cursor_file.read_text(), '^2\neffect ACKNOWLEDGING .*"own:a"')
 
     def test_declines_only_ended_effect_that_has_no_response(self) -> None:
         self.client.get_pledge.side_effect = [{"effect_response": "ACKNOWLEDGED"}, {}]

@@ -28,6 +28,10 @@ _MAX_RENEWAL_INTERVAL_MILLIS = 30_000
 _RENEWAL_MILLIS_PER_EFFECT = 100
 # An acknowledgement is valid for two intervals and this time, which lets a renewal outlast a failover.
 _VALIDITY_MARGIN_MILLIS = 5_000
+# Of a single runner's first acknowledgement, which its second request replaces.
+_PROVISIONAL_VALIDITY_MILLIS = 5_000
+# Precedes every monotonic time.
+_AT_ONCE_MILLIS = -(2**62)
 _CLAIM_RULES_VERSION = 4
 _EXPIRY_RULES_VERSION = 5
 
@@ -52,10 +56,11 @@ class EffectReader:
         self._device = device
         self._feed = EffectFeed(client, resource_id, schedule.get_cursor())
         self._earlier_cursor = ""  # Reads the feed from its start, for the warnings that precede the stored cursor.
-        # Read only in a pair. A single runner starts without a request, and its acknowledgement does not expire.
         self._rules_version = 0
         self._is_resumed = False
+        self._is_cursor_refused = False
         self._has_page = False
+        self._has_more = False  # The last page did not reach the feed's end.
         self._next_history_millis = 0
         self._organization_millis = 0  # Read at most once in a batch.
 
@@ -79,7 +84,7 @@ class EffectReader:
 
     def _resume_effects(self) -> None:
         if self._instance:
-            self._require_claims()
+            self._read_rules_version()
         effects: list[Effect] = []
         cursor, has_more = "", True
         while has_more:
@@ -88,15 +93,16 @@ class EffectReader:
             effects += page["effects"]
             cursor, has_more = page["next_cursor"], page.get("has_more", False)
         self._earlier_cursor = ""
-        self._is_resumed = self._schedule.resume_effects(effects)
+        self._is_resumed = self._schedule.resume_effects(effects, self._is_cursor_refused)
+        self._is_cursor_refused = False
         self._schedule.save_state()
 
-    def _require_claims(self) -> None:
-        """Precedes every acknowledgement, because an effect that cannot be claimed is never delivered."""
+    def _read_rules_version(self) -> None:
+        """Raises in a pair if the version has no claims, because an effect that cannot be claimed is never delivered."""
         self._schedule.require_open()
         status = self._client.get_status()
         self._rules_version = status.get("rules_version", 0)
-        if self._rules_version >= _CLAIM_RULES_VERSION:
+        if not self._instance or self._rules_version >= _CLAIM_RULES_VERSION:
             return
         if not status.get("ready"):
             raise ApiError("UNAVAILABLE", "the replica is not ready", retryable=True)
@@ -116,33 +122,41 @@ class EffectReader:
     def _read_page(self) -> None:
         delays = [self._compute_delay_millis(entry) for entry in self._schedule.list_entries()]
         # After a failure, a long poll would delay the evidence that the feed is readable.
-        wait_millis = min([_FEED_WAIT_MILLIS, *delays]) if self._has_page else 0
+        wait_millis = min([_FEED_WAIT_MILLIS, *delays]) if self._has_page and not self._has_more else 0
         effects: list[Effect] = []
         notices: list[EffectNotice] = []
         warnings: list[EffectWarning] = []
         self._schedule.require_open()
         try:
-            self._feed.poll(effects.append, notices.append, wait_millis / 1000, on_warning=warnings.append)
+            has_more = self._feed.poll(effects.append, notices.append, wait_millis / 1000, on_warning=warnings.append)
         except ApiError as error:
             if error.code != "INVALID_ARGUMENT" or not self._feed.cursor:
                 raise
             # The cursor is foreign, or precedes a site recovery, which may have lost acknowledgements too.
             logger.warning("reading the feed from its start: %s", error)
-            self._feed.cursor, self._is_resumed = "", False
+            self._feed.cursor, self._is_resumed, self._is_cursor_refused = "", False, True
             return
-        self._has_page = True
-        restored_warnings = self._schedule.apply_page(effects, notices, warnings)
+        self._has_page, self._has_more = True, has_more
+        live_ends = self._list_live_ends()
+        restored_warnings = self._schedule.apply_page(effects, notices, warnings, has_more)
         for notice in notices:
             self._schedule.invoke_callback(self._device.on_notice, notice)
         for warning in warnings + restored_warnings:
             self._schedule.invoke_callback(self._device.on_warning, warning)
         self._schedule.set_cursor(self._feed.cursor)
-        self._schedule.save_state()
+        # The file grows with each page of a long history, which a restart can read again.
+        if not has_more or self._list_live_ends() != live_ends:
+            self._schedule.save_state()
+
+    def _list_live_ends(self) -> list[tuple[str, int]]:
+        return [(entry.id, entry.end_millis) for entry in self._schedule.list_entries() if entry.is_live]
 
     def _compute_delay_millis(self, entry: Entry) -> int:
         """Returns the time until the entry needs a request, or at least the wait of a long poll if it needs none."""
         due_millis = entry.next_request_millis
         if _has_ended(entry):
+            if self._has_more:
+                return _FEED_WAIT_MILLIS
             due_millis = max(due_millis, self._next_history_millis)
         delay_millis = max(0, due_millis - self._host.get_monotonic_millis())
         if not entry.is_live or not entry.is_verified:
@@ -165,7 +179,8 @@ class EffectReader:
             self._handle_entry(entry)
             if is_live:
                 self._schedule.save_state()
-        self._schedule.save_state()
+        if not self._has_more:
+            self._schedule.save_state()
 
     def _handle_entry(self, entry: Entry) -> None:
         """A failure concerns only this entry, and leaves its timers as they are."""
@@ -203,9 +218,12 @@ class EffectReader:
             if objection := self._device.check_effect(entry.effect, pledge):
                 self._schedule.reject_effect(entry.effect, objection, NO_END_MILLIS)
                 return
-        if self._instance and self._rules_version < _EXPIRY_RULES_VERSION:
+        if self._rules_version < _EXPIRY_RULES_VERSION:
             # The organization may have activated that version since the last read.
-            self._require_claims()
+            self._read_rules_version()
+        if entry.phase is Phase.PENDING and "effect_response" not in pledge:
+            self._schedule.set_phase(entry, Phase.ACKNOWLEDGING)
+            self._schedule.save_state()
         self._acknowledge_effect(entry, self._instance if claimant or self._is_claim_due(entry) else "")
 
     def _is_claim_due(self, entry: Entry) -> bool:
@@ -223,7 +241,11 @@ class EffectReader:
     def _acknowledge_effect(self, entry: Entry, claimant: str) -> None:
         self._schedule.require_open()
         valid_for_millis = renewal_millis = 0
-        if self._rules_version >= _EXPIRY_RULES_VERSION and not claimant:
+        if not self._instance:
+            # If the response is lost, the effect does not start. So only a second request makes this one permanent.
+            if self._rules_version >= _EXPIRY_RULES_VERSION and entry.phase is Phase.ACKNOWLEDGING:
+                valid_for_millis, renewal_millis = _PROVISIONAL_VALIDITY_MILLIS, _AT_ONCE_MILLIS
+        elif self._rules_version >= _EXPIRY_RULES_VERSION and not claimant:
             # More than this time remains, so the acknowledgement expires at the start.
             valid_for_millis = _CLAIM_LEAD_MILLIS
         elif self._rules_version >= _EXPIRY_RULES_VERSION:
@@ -283,7 +305,7 @@ class EffectReader:
                 and pledge["effect_response"] == "ACKNOWLEDGED"
                 and (not pledge.get("instance") or is_own_unused_claim)
             ):
-                self._send_decline(entry, "the window ended before an instance had claimed the effect")
+                self._send_decline(entry, "the window ended before the agent could start the effect")
         self._schedule.remove_entry(entry)
 
     def _send_decline(self, entry: Entry, reason: str) -> None:

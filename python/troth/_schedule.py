@@ -63,7 +63,7 @@ class EffectSchedule:
             )
             # Nothing else stops an effect whose entry is lost. In a pair, the partner may be delivering it.
             if is_unreachable and not self._is_resumed and not self._state.instance:
-                live_ids = {entry.id for entry in self._list_live_entries()}
+                live_ids = {entry.id for entry in self._list_live_entries() if entry.phase is not Phase.ACKNOWLEDGING}
                 self._is_resumed = self.invoke_callback(self._device.on_resume, live_ids)
             warned_count = len(self._state.warned_ids)
             for entry in self._list_live_entries():
@@ -119,9 +119,10 @@ class EffectSchedule:
         now_millis = self._host.get_wall_millis()
         for entry in self._list_live_entries():
             if entry.end_millis <= now_millis:
-                phase = Phase.MISSED if entry.phase is Phase.UNCLAIMED else Phase.ENDED
+                is_acknowledging = entry.phase is Phase.ACKNOWLEDGING
+                phase = Phase.MISSED if is_acknowledging or entry.phase is Phase.UNCLAIMED else Phase.ENDED
                 self._state.entries[entry.id] = Entry(
-                    entry.effect, phase, entry.end_millis, is_verified=entry.is_verified
+                    entry.effect, phase, entry.end_millis, is_verified=entry.is_verified or is_acknowledging
                 )
                 self._state.stop_ids.add(entry.id)
         for effect_id in sorted(self._state.stop_ids):
@@ -150,28 +151,59 @@ class EffectSchedule:
         with self.lock:
             return list(self._state.entries.values())
 
-    def resume_effects(self, active_effects: Sequence[Effect]) -> bool:
+    def resume_effects(self, active_effects: Sequence[Effect], is_cursor_refused: bool) -> bool:
         """Marks each live entry for verification. Returns whether `on_resume` has returned."""
         with self.lock:
             self._run_stops()
             active_ids = {effect["id"] for effect in active_effects}
+            if is_cursor_refused:
+                self._discard_feed_state(active_effects)
             self._is_resumed = self.invoke_callback(self._device.on_resume, set(active_ids))
             for entry in self._list_live_entries():
                 entry.is_verified = False
                 # One replica's list does not cancel an effect. Its pledge decides whether it starts again.
                 if entry.id not in active_ids:
-                    self._state.entries[entry.id] = Entry(entry.effect, Phase.PENDING, entry.end_millis)
+                    phase = entry.phase if entry.phase is Phase.ACKNOWLEDGING else Phase.PENDING
+                    self._state.entries[entry.id] = Entry(entry.effect, phase, entry.end_millis)
                     self._state.stop_ids.add(entry.id)
-            if self._state.cursor:
+            if self._state.cursor and not is_cursor_refused:
                 # A file of release 0.4.0 has a cursor, but neither the effects nor the warnings that precede it.
                 self._state.unread_ids |= active_ids - self._state.entries.keys() - self._state.warnings.keys()
             for effect in active_effects:
-                self._state.entries.setdefault(effect["id"], self._create_entry(effect))
+                self._add_entry(self._create_entry(effect))
             self._apply_edits()
             return self._is_resumed
 
+    def _discard_feed_state(self, active_effects: Sequence[Effect]) -> None:
+        """A site recovery may have lost any effect, notice or warning. The replay of the feed restores the others."""
+        end_millis_by_id = {
+            effect["id"]: parse_millis(effect.get("stand_down_at", effect["window"]["end"]))
+            for effect in active_effects
+        }
+        for entry in list(self._state.entries.values()):
+            if entry.is_live and entry.id in end_millis_by_id:
+                entry.end_millis = end_millis_by_id[entry.id]
+            elif entry.phase is not Phase.MISSED or entry.id in end_millis_by_id:
+                del self._state.entries[entry.id]
+                if entry.is_live:
+                    self._state.stop_ids.add(entry.id)
+        self._state.warned_ids |= self._state.warnings.keys()
+        self._state.warnings.clear()
+        self._state.unread_ids.clear()
+
+    def _add_entry(self, entry: Entry) -> None:
+        """A round that is decided again after a site recovery can issue another effect with the same id."""
+        stored = self._state.entries.setdefault(entry.id, entry)
+        if stored.is_live and _list_terms(stored) != _list_terms(entry):
+            self._state.entries[entry.id] = entry
+            self._state.stop_ids.add(entry.id)
+
     def apply_page(
-        self, effects: Sequence[Effect], notices: Sequence[EffectNotice], warnings: Sequence[EffectWarning]
+        self,
+        effects: Sequence[Effect],
+        notices: Sequence[EffectNotice],
+        warnings: Sequence[EffectWarning],
+        has_more: bool,
     ) -> list[EffectWarning]:
         """Applies all of a page before any timer runs. Returns the warnings that replace the runner's own."""
         with self.lock:
@@ -182,7 +214,7 @@ class EffectSchedule:
                 # `on_resume` has covered it, and a replay of the history must not reach the device.
                 if entry.end_millis <= now_millis:
                     entry.phase = Phase.ENDED
-                entries.setdefault(entry.id, entry)
+                self._add_entry(entry)
             for notice in notices:
                 self._apply_notice(notice)
             for warning in warnings:
@@ -195,9 +227,12 @@ class EffectSchedule:
                     entries[effect_id].end_millis = min(entries[effect_id].end_millis, stand_down_millis)
                 if effect_id not in entries and parse_millis(warning["window"]["end"]) <= now_millis:
                     del self._state.warnings[effect_id]
-            self._last_page_millis = self._host.get_monotonic_millis()
             self._reader_failure = None
             self._apply_edits()
+            # A new notice follows the remaining pages, so only the last one shows that it would arrive.
+            if has_more:
+                return []
+            self._last_page_millis = self._host.get_monotonic_millis()
             self._state.unread_ids &= entries.keys()
             restored_ids = self._state.warned_ids - self._state.unread_ids
             warned_entries = [entry for entry in self._list_live_entries() if entry.id in restored_ids]
@@ -246,7 +281,8 @@ class EffectSchedule:
         """Has no effect if a timer has replaced the entry during the request."""
         with self.lock:
             if self._state.entries.get(entry.id) is entry:
-                entry.phase, entry.is_verified, entry.next_request_millis = phase, phase is not Phase.PENDING, 0
+                is_verified = phase not in (Phase.PENDING, Phase.ACKNOWLEDGING)
+                entry.phase, entry.is_verified, entry.next_request_millis = phase, is_verified, 0
                 if phase in (Phase.UNCLAIMED, Phase.SCHEDULED):
                     self._announce_effect(entry)
                 self._apply_edits()
@@ -330,3 +366,8 @@ class EffectSchedule:
             with suppress(OSError):
                 self._host.delete_file()
                 self._stored_text = ""
+
+
+def _list_terms(entry: Entry) -> list[object]:
+    terms = [entry.effect.get(name) for name in ("round_id", "resource", "kw", "price_per_mwh")]
+    return [*terms, entry.start_millis, parse_millis(entry.effect["window"]["end"])]

@@ -17,11 +17,12 @@ logger = logging.getLogger(__name__)
 
 class Phase(Enum):
     PENDING = auto()  # Not known to be acknowledged, so it never starts.
+    ACKNOWLEDGING = auto()  # As PENDING, and its pledge had no response, so no earlier run has started it.
     UNCLAIMED = auto()  # Acknowledged, and awaits this instance's claim.
     SCHEDULED = auto()  # Runs in its window.
     CLAIMED_ELSEWHERE = auto()  # Only stopped at its end, in case the claimant has failed.
     ENDED = auto()  # Ended by the local clock. The organization's clock has yet to confirm that.
-    MISSED = auto()  # As ENDED, after UNCLAIMED.
+    MISSED = auto()  # As ENDED, after ACKNOWLEDGING or UNCLAIMED.
     DECLINING = auto()  # To be declined, unless the organization's clock has reached `end_millis`.
 
 

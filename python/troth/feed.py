@@ -34,12 +34,12 @@ class EffectFeed:
         wait: float = 0,
         *,
         on_warning: Callable[[EffectWarning], object] | None = None,
-    ) -> None:
+    ) -> bool:
         """Waits up to `wait` seconds for an entry, and passes one page to the callbacks, in their order.
 
         An effect whose decline is in the same page is left out. Acknowledge any other before delivering it: that raises
         INVALID_STATE if it has been declined since. If the request or a callback raises, `cursor` is unchanged.
-        Without `on_warning`, each warning is logged.
+        Without `on_warning`, each warning is logged. Returns whether more entries are ready.
         """
         page = self._fetch_page(wait)
         declined_ids = {notice["effect_id"] for notice in page["notices"] if notice["reason"] == "DECLINED"}
@@ -51,6 +51,7 @@ class EffectFeed:
         for warning in page.get("warnings", []):
             (on_warning or log_warning)(warning)
         self.cursor = page["next_cursor"]
+        return page.get("has_more", False)
 
     def _fetch_page(self, wait: float) -> EffectPage:
         try:

@@ -24,10 +24,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends an {@link EffectRunner}'s requests, which only edit its schedule. Python's {@code _reader.py} is the same. */
@@ -52,6 +54,11 @@ final class EffectReader {
     private static final long RENEWAL_MILLIS_PER_EFFECT = 100;
     /** An acknowledgement is valid for two intervals and this time, which lets a renewal outlast a failover. */
     private static final long VALIDITY_MARGIN_MILLIS = 5_000;
+
+    /** Of a single runner's first acknowledgement, which its second request replaces. */
+    private static final long PROVISIONAL_VALIDITY_MILLIS = 5_000;
+    /** Precedes every monotonic time. */
+    private static final long AT_ONCE_MILLIS = Long.MIN_VALUE / 2;
 
     private static final int CLAIM_RULES_VERSION = 4;
     private static final int EXPIRY_RULES_VERSION = 5;
@@ -82,11 +89,14 @@ final class EffectReader {
     /** Reads the feed from its start, for the warnings that precede the stored cursor. */
     private EffectFeed earlierFeed;
 
-    /** Read only in a pair. A single runner starts without a request, and its acknowledgement does not expire. */
     private int rulesVersion;
 
     private boolean isResumed;
+    private boolean isCursorRefused;
     private boolean hasPage;
+    /** The last page did not reach the feed's end. */
+    private boolean hasMore;
+
     private long nextHistoryMillis;
     /** Read at most once in a batch. */
     private long organizationMillis;
@@ -134,7 +144,7 @@ final class EffectReader {
 
     private void resumeEffects() {
         if (!instance.isEmpty()) {
-            requireClaims();
+            readRulesVersion();
         }
         List<Effect> effects = new ArrayList<>();
         var request = ListEffectsRequest.newBuilder().setResource(resourceId).setActive(true);
@@ -146,16 +156,17 @@ final class EffectReader {
             request.setAfter(page.getNextCursor());
         } while (page.getHasMore());
         earlierFeed = new EffectFeed(api.listEffects(), resourceId, "");
-        isResumed = schedule.resumeEffects(effects);
+        isResumed = schedule.resumeEffects(effects, isCursorRefused);
+        isCursorRefused = false;
         schedule.saveState();
     }
 
-    /** Precedes every acknowledgement, because an effect that cannot be claimed is never delivered. */
-    private void requireClaims() {
+    /** Throws in a pair if the version has no claims, because an effect that cannot be claimed is never delivered. */
+    private void readRulesVersion() {
         schedule.requireOpen();
         ReplicaStatus status = api.getStatus().get();
         rulesVersion = status.getRulesVersion();
-        if (rulesVersion >= CLAIM_RULES_VERSION) {
+        if (instance.isEmpty() || rulesVersion >= CLAIM_RULES_VERSION) {
             return;
         }
         throw status.getReady()
@@ -176,7 +187,7 @@ final class EffectReader {
 
     private void readPage() {
         // After a failure, a long poll would delay the evidence that the feed is readable.
-        long waitMillis = hasPage ? FEED_WAIT_MILLIS : 0;
+        long waitMillis = hasPage && !hasMore ? FEED_WAIT_MILLIS : 0;
         for (Entry entry : schedule.listEntries()) {
             waitMillis = Math.min(waitMillis, computeDelayMillis(entry));
         }
@@ -193,20 +204,35 @@ final class EffectReader {
             LOGGER.log(WARNING, "reading the feed from its start: " + e.getMessage());
             feed = new EffectFeed(api.listEffects(), resourceId, "");
             isResumed = false;
+            isCursorRefused = true;
             return;
         }
         hasPage = true;
+        hasMore = page.getHasMore();
+        Map<String, Long> liveEnds = listLiveEnds();
         List<EffectWarning> restoredWarnings = schedule.applyPage(page);
         page.getNoticesList().forEach(notice -> schedule.invokeCallback(device::onNotice, notice));
         page.getWarningsList().forEach(warning -> schedule.invokeCallback(device::onWarning, warning));
         restoredWarnings.forEach(warning -> schedule.invokeCallback(device::onWarning, warning));
         feed.advancePast(page);
         schedule.setCursor(feed.getCursor());
-        schedule.saveState();
+        // The file grows with each page of a long history, which a restart can read again.
+        if (!hasMore || !listLiveEnds().equals(liveEnds)) {
+            schedule.saveState();
+        }
+    }
+
+    private Map<String, Long> listLiveEnds() {
+        return schedule.listEntries().stream()
+                .filter(Entry::isLive)
+                .collect(Collectors.toMap(Entry::getId, entry -> entry.endMillis));
     }
 
     /** Returns the time until the entry needs a request, or at least the wait of a long poll if it needs none. */
     private long computeDelayMillis(Entry entry) {
+        if (entry.hasEnded() && hasMore) {
+            return FEED_WAIT_MILLIS;
+        }
         long dueMillis = Math.max(entry.nextRequestMillis, entry.hasEnded() ? nextHistoryMillis : 0);
         long delayMillis = Math.max(0, dueMillis - host.getMonotonicMillis());
         if (!entry.isLive() || !entry.isVerified) {
@@ -237,7 +263,9 @@ final class EffectReader {
                 schedule.saveState();
             }
         }
-        schedule.saveState();
+        if (!hasMore) {
+            schedule.saveState();
+        }
     }
 
     /** A failure concerns only this entry, and leaves its timers as they are. */
@@ -287,9 +315,13 @@ final class EffectReader {
                 return;
             }
         }
-        if (!instance.isEmpty() && rulesVersion < EXPIRY_RULES_VERSION) {
+        if (rulesVersion < EXPIRY_RULES_VERSION) {
             // The organization may have activated that version since the last read.
-            requireClaims();
+            readRulesVersion();
+        }
+        if (entry.phase == Phase.PENDING && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED) {
+            schedule.setPhase(entry, Phase.ACKNOWLEDGING);
+            schedule.saveState();
         }
         acknowledgeEffect(entry, !pledge.getInstance().isEmpty() || isClaimDue(entry) ? instance : "");
     }
@@ -318,7 +350,13 @@ final class EffectReader {
         schedule.requireOpen();
         long validForMillis = 0;
         long renewalMillis = 0;
-        if (rulesVersion >= EXPIRY_RULES_VERSION && claimant.isEmpty()) {
+        if (instance.isEmpty()) {
+            // If the response is lost, the effect does not start. So only a second request makes this one permanent.
+            if (rulesVersion >= EXPIRY_RULES_VERSION && entry.phase == Phase.ACKNOWLEDGING) {
+                validForMillis = PROVISIONAL_VALIDITY_MILLIS;
+                renewalMillis = AT_ONCE_MILLIS;
+            }
+        } else if (rulesVersion >= EXPIRY_RULES_VERSION && claimant.isEmpty()) {
             // More than this time remains, so the acknowledgement expires at the start.
             validForMillis = CLAIM_LEAD_MILLIS;
         } else if (rulesVersion >= EXPIRY_RULES_VERSION) {
@@ -399,7 +437,7 @@ final class EffectReader {
             } else if (entry.phase == Phase.MISSED
                     && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED
                     && (pledge.getInstance().isEmpty() || isOwnUnusedClaim)) {
-                sendDecline(entry, "the window ended before an instance had claimed the effect");
+                sendDecline(entry, "the window ended before the agent could start the effect");
             }
         }
         schedule.removeEntry(entry);

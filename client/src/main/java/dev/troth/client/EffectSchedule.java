@@ -14,7 +14,9 @@ import dev.troth.protocol.Identifiers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -84,7 +86,10 @@ final class EffectSchedule {
         if (isUnreachable && !isResumed && state.instance.isEmpty()) {
             isResumed = invokeCallback(
                     device::onResume,
-                    listLiveEntries().stream().map(Entry::getId).collect(Collectors.toSet()));
+                    listLiveEntries().stream()
+                            .filter(entry -> entry.phase != Phase.ACKNOWLEDGING)
+                            .map(Entry::getId)
+                            .collect(Collectors.toSet()));
         }
         boolean hasNewWarning = false;
         for (Entry entry : listLiveEntries()) {
@@ -154,9 +159,10 @@ final class EffectSchedule {
         long nowMillis = host.getWallMillis();
         for (Entry entry : listLiveEntries()) {
             if (entry.endMillis <= nowMillis) {
-                Phase phase = entry.phase == Phase.UNCLAIMED ? Phase.MISSED : Phase.ENDED;
+                boolean isAcknowledging = entry.phase == Phase.ACKNOWLEDGING;
+                Phase phase = isAcknowledging || entry.phase == Phase.UNCLAIMED ? Phase.MISSED : Phase.ENDED;
                 var endedEntry = new Entry(entry.effect, phase, entry.endMillis, "");
-                endedEntry.isVerified = entry.isVerified;
+                endedEntry.isVerified = entry.isVerified || isAcknowledging;
                 stopAndReplace(endedEntry);
             }
         }
@@ -199,18 +205,22 @@ final class EffectSchedule {
     }
 
     /** Marks each live entry for verification. Returns whether {@code onResume} has returned. */
-    synchronized boolean resumeEffects(List<Effect> activeEffects) {
+    synchronized boolean resumeEffects(List<Effect> activeEffects, boolean isCursorRefused) {
         runStops();
+        if (isCursorRefused) {
+            discardFeedState(activeEffects);
+        }
         Set<String> activeIds = activeEffects.stream().map(Effect::getId).collect(Collectors.toSet());
         for (Entry entry : listLiveEntries()) {
             entry.isVerified = false;
             // One replica's list does not cancel an effect. Its pledge decides whether it starts again.
             if (!activeIds.contains(entry.getId())) {
-                stopAndReplace(new Entry(entry.effect, Phase.PENDING, entry.endMillis, ""));
+                Phase phase = entry.phase == Phase.ACKNOWLEDGING ? entry.phase : Phase.PENDING;
+                stopAndReplace(new Entry(entry.effect, phase, entry.endMillis, ""));
             }
         }
         isResumed = invokeCallback(device::onResume, activeIds);
-        if (!state.cursor.isEmpty()) {
+        if (!state.cursor.isEmpty() && !isCursorRefused) {
             // A file of release 0.4.0 has a cursor, but neither the effects nor the warnings that precede it.
             activeIds.stream()
                     .filter(effectId -> !state.entries.containsKey(effectId) && !state.warnings.containsKey(effectId))
@@ -219,6 +229,31 @@ final class EffectSchedule {
         activeEffects.forEach(effect -> addEffect(effect, Phase.PENDING));
         applyEdits();
         return isResumed;
+    }
+
+    /** A site recovery may have lost any effect, notice or warning. The replay of the feed restores the others. */
+    private void discardFeedState(List<Effect> activeEffects) {
+        Map<String, Long> endMillisById = new HashMap<>();
+        for (Effect effect : activeEffects) {
+            long standDownMillis = effect.getStandDownAtMillis();
+            endMillisById.put(
+                    effect.getId(),
+                    standDownMillis > 0 ? standDownMillis : effect.getWindow().getEndMillis());
+        }
+        for (Entry entry : listEntries()) {
+            Long endMillis = endMillisById.get(entry.getId());
+            if (entry.isLive() && endMillis != null) {
+                entry.endMillis = endMillis;
+            } else if (entry.phase != Phase.MISSED || endMillis != null) {
+                state.entries.remove(entry.getId());
+                if (entry.isLive()) {
+                    state.stopIds.add(entry.getId());
+                }
+            }
+        }
+        state.warnedIds.addAll(state.warnings.keySet());
+        state.warnings.clear();
+        state.unreadIds.clear();
     }
 
     /** Applies all of a page before any timer runs. Returns the warnings that replace the runner's own. */
@@ -244,9 +279,13 @@ final class EffectSchedule {
                 .values()
                 .removeIf(warning -> !state.entries.containsKey(warning.getEffectId())
                         && warning.getWindow().getEndMillis() <= nowMillis);
-        lastPageMillis = host.getMonotonicMillis();
         readerFailure = null;
         applyEdits();
+        // A new notice follows the remaining pages, so only the last one shows that it would arrive.
+        if (page.getHasMore()) {
+            return List.of();
+        }
+        lastPageMillis = host.getMonotonicMillis();
         List<EffectWarning> restoredWarnings = new ArrayList<>();
         for (Entry entry : listLiveEntries()) {
             entry.isWarned = false;
@@ -291,9 +330,18 @@ final class EffectSchedule {
         }
     }
 
+    /** A round that is decided again after a site recovery can issue another effect with the same id. */
     private void addEffect(Effect effect, Phase phase) {
-        state.entries.putIfAbsent(
-                effect.getId(), new Entry(effect, phase, effect.getWindow().getEndMillis(), ""));
+        var entry = new Entry(effect, phase, effect.getWindow().getEndMillis(), "");
+        Entry stored = state.entries.putIfAbsent(effect.getId(), entry);
+        if (stored != null && stored.isLive() && !listTerms(stored.effect).equals(listTerms(effect))) {
+            stopAndReplace(entry);
+        }
+    }
+
+    private static List<Object> listTerms(Effect effect) {
+        return List.of(
+                effect.getRoundId(), effect.getResource(), effect.getKw(), effect.getPricePerMwh(), effect.getWindow());
     }
 
     /** Returns whether the entry is still in the schedule. */
@@ -307,7 +355,7 @@ final class EffectSchedule {
     synchronized void setPhase(Entry entry, Phase phase) {
         if (entry.equals(state.entries.get(entry.getId()))) {
             entry.phase = phase;
-            entry.isVerified = phase != Phase.PENDING;
+            entry.isVerified = phase != Phase.PENDING && phase != Phase.ACKNOWLEDGING;
             entry.nextRequestMillis = 0;
             if (phase == Phase.UNCLAIMED || phase == Phase.SCHEDULED) {
                 announceEffect(entry);

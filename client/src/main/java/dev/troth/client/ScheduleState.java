@@ -29,6 +29,8 @@ final class ScheduleState {
     enum Phase {
         /** Not known to be acknowledged, so it never starts. */
         PENDING,
+        /** As {@link #PENDING}, and its pledge had no response, so no earlier run has started it. */
+        ACKNOWLEDGING,
         /** Acknowledged, and awaits this instance's claim. */
         UNCLAIMED,
         /** Runs in its window. */
@@ -37,7 +39,7 @@ final class ScheduleState {
         CLAIMED_ELSEWHERE,
         /** Ended by the local clock. The organization's clock has yet to confirm that. */
         ENDED,
-        /** As {@link #ENDED}, after {@link #UNCLAIMED}. */
+        /** As {@link #ENDED}, after {@link #ACKNOWLEDGING} or {@link #UNCLAIMED}. */
         MISSED,
         /** To be declined, unless the organization's clock has reached {@link Entry#endMillis}. */
         DECLINING

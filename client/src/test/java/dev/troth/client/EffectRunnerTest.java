@@ -55,7 +55,7 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
     @Test
     void stopsAtAScheduledStandDownWithoutANoticeBeforeItThrowsARefusal() throws Exception {
         Files.writeString(getCursorFile(), "0");
-        log.issueEffect("own:p", DISTANT_MILLIS - 1, DISTANT_MILLIS);
+        log.issueEffect("own:p", DISTANT_MILLIS - 1, DISTANT_MILLIS, 1);
         log.addWarning("own:p", WarningReason.WARNING_REASON_STAND_DOWN, 1);
 
         assertThatThrownBy(createRunner(request -> {
@@ -67,12 +67,12 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
                 .hasMessageContaining("expired");
 
         assertThat(stoppedIds).containsExactly("own:p");
-        assertThat(Files.readAllLines(getCursorFile()).getFirst()).isEqualTo("2");
+        assertThat(Files.readAllLines(getCursorFile()).getFirst()).isEqualTo("0:2");
     }
 
     @Test
     void acknowledgesAndStoresNothingAfterRunHasEnded() throws Exception {
-        log.issueEffect("own:p", 1, DISTANT_MILLIS);
+        log.issueEffect("own:p", 1, DISTANT_MILLIS, 1);
         var reader = new CompletableFuture<Thread>();
         var page = new CompletableFuture<ListEffectsResponse>();
 

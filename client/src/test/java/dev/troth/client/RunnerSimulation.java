@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
     private String instance = "";
     private String text = "";
     private int rulesVersion = 5;
+    private int pageSize = Integer.MAX_VALUE;
     private int second;
     private int skewSeconds;
     private int disruptionSecond;
@@ -190,7 +192,22 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
         String effectId = words.length > 1 ? "own:" + words[1] : "";
         switch (words[0]) {
             case "issue" ->
-                log.issueEffect(effectId, toMillis(Integer.parseInt(words[2])), toMillis(Integer.parseInt(words[3])));
+                log.issueEffect(
+                        effectId,
+                        toMillis(Integer.parseInt(words[2])),
+                        toMillis(Integer.parseInt(words[3])),
+                        words.length > 4 ? Long.parseLong(words[4]) : 1);
+            case "history" -> {
+                for (int index = 0; index < Integer.parseInt(words[1]); index++) {
+                    applyCommand("issue old" + index + " -20 -10");
+                    log.getPledge("own:old" + index).setEffectResponse(EFFECT_RESPONSE_ACKNOWLEDGED);
+                }
+            }
+            case "page_size" -> pageSize = Integer.parseInt(words[1]);
+            case "recover_site" -> {
+                log.recoverSite();
+                readCount = 0;
+            }
             case "decline" -> log.declineEffect(effectId);
             case "lose_condition" -> log.loseCondition(effectId);
             case "warn" -> log.addWarning(effectId, WarningReason.WARNING_REASON_TARGET_AT_RISK, 0);
@@ -291,19 +308,23 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
         if (request.getActive()) {
             return serveRequest(() -> log.listActiveEffects(toMillis(second)));
         }
-        if (request.getAfter().equals("foreign")) {
+        if (!request.getAfter().isEmpty() && !request.getAfter().startsWith(log.getCursorPrefix())) {
             throw createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
         }
-        int position = Integer.parseInt("0" + request.getAfter());
+        int position = Integer.parseInt("0" + request.getAfter().replace(log.getCursorPrefix(), ""));
+        if (flags.contains("slow pages") && pageSize < log.feed.size() - position) {
+            sleep(6_000);
+        }
+        IntSupplier endPosition = () -> position + Math.min(pageSize, log.feed.size() - position);
         ListEffectsResponse page = serveRequest(
-                () -> log.readFeed(position, log.feed.size()),
+                () -> log.readFeed(position, endPosition.getAsInt()),
                 request.getWaitMillis(),
                 () -> log.feed.size() > position);
-        readCount = log.feed.size();
+        readCount = Math.max(readCount, endPosition.getAsInt());
         if (!text.isEmpty()) {
             flags.remove("forgetful");
         }
-        if (readCount > position && flags.remove("cut_after_page")) {
+        if (endPosition.getAsInt() > position && flags.remove("cut_after_page")) {
             applyCommand("link down");
         }
         return request.getIncludeWarnings()
@@ -312,6 +333,9 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
     }
 
     private Pledge getPledge(GetPledgeRequest request) {
+        if (flags.contains("slow history") && request.getName().startsWith("old")) {
+            advanceSecond();
+        }
         Pledge pledge =
                 serveRequest(() -> log.getPledge("own:" + request.getName()).build());
         fetchedIds.add("own:" + request.getName());
@@ -336,6 +360,10 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
             }
             if (wasExpired && !pledge.getAcknowledgementExpired()) {
                 recordEvent("renewed " + request.getEffectId());
+            }
+            if (flags.remove("cut_after_response")) {
+                applyCommand("link down");
+                throw createError(ErrorCode.ERROR_CODE_UNAVAILABLE);
             }
             return pledge;
         });
@@ -391,7 +419,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
 
     @Override
     public void onStart(Effect effect) {
-        recordEvent("start " + effect.getId());
+        recordEvent("start " + effect.getId() + (effect.getKw() == 1 ? "" : " kw=" + effect.getKw()));
         if (flags.contains(effect.getId().replace("own:", "fail_starts "))) {
             applyCommand("start_failed");
             throw new IllegalStateException("the inverter does not answer");

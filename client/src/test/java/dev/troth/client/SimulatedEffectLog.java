@@ -34,16 +34,32 @@ final class SimulatedEffectLog {
     /** When each acknowledgement expires. */
     final Map<String, Long> expiryMillisById = new TreeMap<>();
 
-    void issueEffect(String effectId, long startMillis, long endMillis) {
+    private int recoveryCount;
+
+    void issueEffect(String effectId, long startMillis, long endMillis, long kw) {
         Effect effect = Effect.newBuilder()
                 .setId(effectId)
                 .setRoundId("home:round")
+                .setKw(kw)
                 .setResource(RESOURCE_ID)
                 .setWindow(Window.newBuilder().setStartMillis(startMillis).setEndMillis(endMillis))
                 .build();
         effects.add(effect);
         pledges.put(effectId, Pledge.newBuilder());
         feed.add(ListEffectsResponse.newBuilder().addEffects(effect).build());
+    }
+
+    /** Loses every effect, and invalidates the cursors. */
+    void recoverSite() {
+        effects.clear();
+        feed.clear();
+        pledges.clear();
+        expiryMillisById.clear();
+        recoveryCount++;
+    }
+
+    String getCursorPrefix() {
+        return recoveryCount + ":";
     }
 
     Pledge.Builder getPledge(String effectId) {
@@ -132,7 +148,9 @@ final class SimulatedEffectLog {
     ListEffectsResponse readFeed(int startPosition, int endPosition) {
         var page = ListEffectsResponse.newBuilder();
         feed.subList(startPosition, endPosition).forEach(page::mergeFrom);
-        return page.setNextCursor(Integer.toString(endPosition)).build();
+        return page.setNextCursor(getCursorPrefix() + endPosition)
+                .setHasMore(endPosition < feed.size())
+                .build();
     }
 
     Pledge applyResponse(RespondToEffectRequest request, long nowMillis) {

@@ -1,0 +1,24 @@
+# A single runner that lost its acknowledgement's response delivered nothing, and stayed assured
+
+**Found by** a model that tested the clients.
+
+**How it showed.** The agent's link failed after the acknowledgement was logged and before its response arrived, and returned after the window. The device never started.
+A dependent plant ran the whole window without a warning, and the effect stayed `ACKNOWLEDGED`. Java and Python were the same.
+
+**Cause.** [An acknowledgement with an unknown result starts nothing](runner-stored-schedule.md), but it counted at the home for good. At the window's end, the entry looked like a delivered one.
+
+**Fix.** It has two parts, because a decline comes too late for the dependents.
+
+- An entry whose pledge has no response is stored as `ACKNOWLEDGING` before the request. If its window ends in that phase, the runner declines the effect. A restart in an outage omits it from `onResume`.
+- From rules version 5, that first acknowledgement [expires](acknowledgement-expiry.md) at the start, or after 5 s if that is later. The runner stores `SCHEDULED`, and repeats it without `valid_for`.
+  If the first response is lost, the home warns at the start. If the second is lost, the device starts.
+
+| Rejected option | Reason |
+| --- | --- |
+| Start without the response | If the request did not arrive, `acknowledge_within` may have declined the effect and called standby |
+| Decline each entry that ends as `PENDING` | A runner without its file finds an effect that an earlier run is delivering as `PENDING` too |
+
+**Tests.** The scenarios `lost-acknowledgement-response` and `lost-acknowledgement-response-and-restart`, in both languages. Both fail with the earlier Python runner.
+
+**Cost.** Argued: one more write of the file and one more logged command for each effect. Under rules version 4, a status read takes the command's place, and the dependents learn only after the window.
+A link that fails between the two requests warns the dependents although the device runs. If the file can be neither replaced nor deleted after it has stored `ACKNOWLEDGING`, a restart after the window declines a delivered effect.
