@@ -63,6 +63,8 @@ public final class BatteryAgent {
     private static final Duration FEED_WAIT = Duration.ofSeconds(10);
     /** No feed reports a change of the resource, so the agent polls it while a round is open. */
     private static final Duration RESOURCE_POLL_INTERVAL = Duration.ofSeconds(1);
+    /** The server truncates a resource's lists. An offer that they do not explain is read again at this interval. */
+    private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(10);
     /** The client retries OVERLOADED until its timeout, during which the request's thread serves no other round. */
     private static final Duration PLEDGE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -104,17 +106,29 @@ public final class BatteryAgent {
     }
 
     private static Resource fetchResource(TrothClient client, String resourceId) {
-        return await(client.getResource(
-                GetResourceRequest.newBuilder().setName(Identifiers.getName(resourceId)).build()));
+        return fetchResource(client, resourceId, Window.getDefaultInstance());
     }
 
-    /** Returns the most that {@code battery} can deliver throughout the round's window, and 0 for another product or zone. */
-    private static long computeOfferKw(Resource battery, RoundUpdate round) {
+    private static Resource fetchResource(TrothClient client, String resourceId, Window window) {
+        return await(client.getResource(GetResourceRequest.newBuilder()
+                .setName(Identifiers.getName(resourceId))
+                .setStartMillis(window.getStartMillis())
+                .setEndMillis(window.getEndMillis())
+                .build()));
+    }
+
+    /** Returns the part of {@code freeKw} that the round admits, which is 0 for another product or zone. */
+    private static long limitOfferKw(Resource battery, RoundUpdate round, long freeKw) {
         List<String> zones = round.getTerms().getZonesList();
         if (!battery.getTerms().getProduct().equals(round.getTerms().getProduct())
                 || (!zones.isEmpty() && !zones.contains(battery.getTerms().getZone()))) {
             return 0;
         }
+        return round.getTerms().getMaxKw() == 0 ? freeKw : Math.min(freeKw, round.getTerms().getMaxKw());
+    }
+
+    /** Returns the offer by the battery's lists, with which one read checks all rounds. They can omit holdings. */
+    private static long computeOfferKw(Resource battery, RoundUpdate round) {
         Window window = round.getTerms().getWindow();
         long offerKw = Long.MAX_VALUE;
         long scheduledMillis = 0;
@@ -144,7 +158,7 @@ public final class BatteryAgent {
                         .longValueExact();
             }
         }
-        return offerKw;
+        return limitOfferKw(battery, round, offerKw);
     }
 
     /** {@code remaining_kwh} excludes this energy, but locks are temporary and do not limit a new shared pledge. */
@@ -182,14 +196,14 @@ public final class BatteryAgent {
                 Comparator.comparingInt(Attempt::failureCount).thenComparingLong(Attempt::priority);
     }
 
-    /** A completed attempt and the state of the resource at its last check. {@code kw} is 0 for a skipped round. */
-    private record Offer(Attempt attempt, long kw, long resourceVersion, List<Object> balances) {}
+    /** A completed attempt and the state of the resource at its last check. {@code kw} is the offer by its lists. */
+    private record Offer(Attempt attempt, long kw, long resourceVersion, List<Object> balances, Instant recheckTime) {}
 
     /** Pledges on threads of its own, so that no number of rounds and no unreachable home delays an effect. */
     private static final class Pledger {
         /** This bounds the retries to an unreachable home, however many of its rounds are open. */
         private static final int MAX_REQUESTS_PER_HOME = 4;
-        /** The server truncates a resource's {@code holders} to this length. */
+        /** Release 0.4.0 truncates a resource's {@code holders} to this length, without {@code holders_truncated}. */
         private static final int MAX_LISTED_HOLDERS = 1_000;
 
         private final TrothClient client;
@@ -223,12 +237,15 @@ public final class BatteryAgent {
                         feed = new RoundFeed(client, request);
                     }
                     LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+                } catch (RuntimeException e) { // The process outlives this thread, so no supervisor would restart it.
+                    System.err.println("cannot handle the round feed: " + e);
+                    LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
                 }
             }
         }
 
-        private void recordOffer(Attempt attempt, long offerKw, Resource resource) {
-            var offer = new Offer(attempt, offerKw, resource.getVersion(), listBalances(resource));
+        private void recordOffer(Attempt attempt, long offerKw, Resource resource, Instant recheckTime) {
+            var offer = new Offer(attempt, offerKw, resource.getVersion(), listBalances(resource), recheckTime);
             offersByRound.put(attempt.round().getId(), offer);
         }
 
@@ -242,13 +259,14 @@ public final class BatteryAgent {
             List<Object> balances = listBalances(battery);
             for (Offer offer : offersByRound.values()) {
                 boolean hasNewTerms = battery.getVersion() != offer.resourceVersion();
-                if (hasNewTerms || !balances.equals(offer.balances())) {
+                boolean isRecheckDue = !Instant.now().isBefore(offer.recheckTime());
+                if (isRecheckDue || hasNewTerms || !balances.equals(offer.balances())) {
                     long offerKw = computeOfferKw(battery, offer.attempt().round());
-                    if (offerKw > offer.kw() || (offerKw < offer.kw() && hasNewTerms)) {
+                    if (isRecheckDue || offerKw > offer.kw() || (offerKw < offer.kw() && hasNewTerms)) {
                         offersByRound.remove(offer.attempt().round().getId());
                         enqueuePledge(offer.attempt());
                     } else {
-                        recordOffer(offer.attempt(), offer.kw(), battery);
+                        recordOffer(offer.attempt(), offer.kw(), battery, offer.recheckTime());
                     }
                 }
             }
@@ -263,7 +281,7 @@ public final class BatteryAgent {
                         || mayHavePledge(battery, round)) {
                     enqueuePledge(attempt);
                 } else { // If the cached product is stale, checkOffers enqueues the round after this page.
-                    recordOffer(attempt, 0, battery);
+                    recordOffer(attempt, 0, battery, Instant.MAX);
                 }
             }
         }
@@ -311,12 +329,16 @@ public final class BatteryAgent {
             RoundUpdate round = attempt.round();
             Resource resource = null;
             long offerKw = 0;
+            long listedKw = 0;
             try {
-                resource = fetchResource(client, battery.getId());
-                offerKw = selectOfferKw(resource, round);
+                resource = fetchResource(client, battery.getId(), round.getTerms().getWindow());
+                listedKw = computeOfferKw(resource, round);
+                // Release 0.4.0 has no free_shared_kw.
+                offerKw = resource.hasFreeSharedKw() ? limitOfferKw(resource, round, resource.getFreeSharedKw()) : listedKw;
                 Pledge pledge = offerKw > 0 ? submitOffer(round, offerKw) : null;
                 if (pledge != null && pledge.getOtherProduct()) { // The product changed between the read and the pledge.
                     offerKw = 0;
+                    listedKw = 0;
                 } else if (offerKw == 0 && mayHavePledge(resource, round)) {
                     pledge = findLastAdmitted(listRevisions(round));
                 }
@@ -336,15 +358,20 @@ public final class BatteryAgent {
                 if (e.getError().getRetryable() || e.getError().getCode() == ErrorCode.ERROR_CODE_ID_CONFLICT) {
                     return false;
                 }
+            } catch (RuntimeException e) {
+                System.err.println(round.getId() + ": " + e);
+                return false;
             }
             if (resource != null) {
-                recordOffer(attempt, offerKw, resource);
+                Instant recheckTime = offerKw == listedKw ? Instant.MAX : Instant.now().plus(RECHECK_INTERVAL);
+                recordOffer(attempt, listedKw, resource, recheckTime);
             }
             return true;
         }
 
         private static boolean mayHavePledge(Resource resource, RoundUpdate round) {
-            return resource.getHoldersCount() >= MAX_LISTED_HOLDERS
+            return resource.getHoldersTruncated()
+                    || resource.getHoldersCount() >= MAX_LISTED_HOLDERS
                     || resource.getHoldersList().stream().anyMatch(holder -> holder.getRoundId().equals(round.getId()));
         }
 
@@ -363,24 +390,6 @@ public final class BatteryAgent {
 
         private Path getWithdrawalFile(Pledge pledge) {
             return withdrawalDirectory.resolve(Identifiers.getName(pledge.getId()));
-        }
-
-        /** A truncated {@code holders} can omit locks, so the agent then first submits the offer without energy limits. */
-        private long selectOfferKw(Resource resource, RoundUpdate round) {
-            long offerKw = computeOfferKw(resource, round);
-            if (resource.getHoldersCount() >= MAX_LISTED_HOLDERS) {
-                long powerKw = computeOfferKw(resource.toBuilder().clearEnergyBalances().build(), round);
-                try {
-                    if (powerKw > offerKw && !submitOffer(round, powerKw).hasRefusal()) {
-                        return powerKw;
-                    }
-                } catch (ApiException e) {
-                    if (e.getError().getCode() != ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY) {
-                        throw e;
-                    }
-                }
-            }
-            return offerKw;
         }
 
         private Pledge submitOffer(RoundUpdate round, long offerKw) {

@@ -11,8 +11,10 @@ import argparse
 import hashlib
 import itertools
 import logging
+import math
 import os
 import threading
+import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
@@ -37,11 +39,13 @@ RETRY_INTERVAL_SECONDS = 1.0
 FEED_WAIT_SECONDS = 10.0
 # No feed reports a change of the resource, so the agent polls it while a round is open.
 RESOURCE_POLL_SECONDS = 1.0
+# The server truncates a resource's lists. An offer that they do not explain is read again at this interval.
+RECHECK_INTERVAL_SECONDS = 10.0
 # This bounds the retries to an unreachable home, however many of its rounds are open.
 MAX_REQUESTS_PER_HOME = 4
 # The client retries OVERLOADED until its timeout, during which the request's thread serves no other round.
 PLEDGE_TIMEOUT_SECONDS = 3.0
-# The server truncates a resource's `holders` to this length.
+# Release 0.4.0 truncates a resource's `holders` to this length, without `holders_truncated`.
 MAX_LISTED_HOLDERS = 1000
 MILLIS_PER_HOUR = 3_600_000
 
@@ -57,12 +61,13 @@ class Attempt(NamedTuple):
 
 
 class Offer(NamedTuple):
-    """A completed attempt and the state of the resource at its last check. `kw` is 0 for a skipped round."""
+    """A completed attempt and the state of the resource at its last check. `kw` is the offer by its lists."""
 
     attempt: Attempt
     kw: int
     resource_version: int
     balances: list[object]
+    recheck_time: float
 
 
 class Pledger:
@@ -95,12 +100,17 @@ class Pledger:
                     self._open_rounds.clear()
                     feed.cursor = ""
                 self._stopped.wait(RETRY_INTERVAL_SECONDS)
+            except Exception:  # The process outlives this thread, so no supervisor would restart it.
+                logger.exception("cannot handle the round feed")
+                self._stopped.wait(RETRY_INTERVAL_SECONDS)
 
-    def _fetch_resource(self) -> Resource:
-        return self._client.get_resource(self._resource["id"].partition(":")[2])
+    def _fetch_resource(self, window: Window | None = None) -> Resource:
+        return self._client.get_resource(self._resource["id"].partition(":")[2], window)
 
-    def _record_offer(self, attempt: Attempt, offer_kw: int, resource: Resource) -> None:
-        offer = Offer(attempt, offer_kw, resource.get("version", 0), list_balances(resource))
+    def _record_offer(
+        self, attempt: Attempt, offer_kw: int, resource: Resource, recheck_time: float = math.inf
+    ) -> None:
+        offer = Offer(attempt, offer_kw, resource.get("version", 0), list_balances(resource), recheck_time)
         self._offers_by_round[attempt.round_id] = offer
 
     def _check_offers(self) -> None:
@@ -113,13 +123,16 @@ class Pledger:
             update = self._open_rounds.get(round_id)
             if update is None:
                 del self._offers_by_round[round_id]
+            elif time.monotonic() >= offer.recheck_time:
+                del self._offers_by_round[round_id]
+                self._enqueue_pledge(offer.attempt)
             elif version != offer.resource_version or balances != offer.balances:
                 offer_kw = compute_offer_kw(resource, update)
                 if offer_kw > offer.kw or (offer_kw < offer.kw and version != offer.resource_version):
                     del self._offers_by_round[round_id]
                     self._enqueue_pledge(offer.attempt)
                 else:
-                    self._record_offer(offer.attempt, offer.kw, resource)
+                    self._record_offer(offer.attempt, offer.kw, resource, offer.recheck_time)
 
     def _handle_update(self, update: RoundUpdate) -> None:
         if update["status"] != "OPEN":
@@ -149,13 +162,15 @@ class Pledger:
         """Returns whether the result is definite."""
         round_id = attempt.round_id
         resource: Resource | None = None
-        offer_kw = 0
+        offer_kw = listed_kw = 0
         try:
-            resource = self._fetch_resource()
-            offer_kw = self._select_offer_kw(resource, update)
+            resource = self._fetch_resource(update["window"])
+            listed_kw = compute_offer_kw(resource, update)
+            # Release 0.4.0 has no free_shared_kw.
+            offer_kw = limit_offer_kw(resource, update, resource.get("free_shared_kw", listed_kw))
             pledge = self._submit_offer(round_id, offer_kw) if offer_kw > 0 else None
             if pledge and pledge.get("other_product"):  # The product changed between the read and the pledge.
-                offer_kw = 0
+                offer_kw = listed_kw = 0
             elif offer_kw == 0 and may_have_pledge(resource, round_id):
                 pledge = find_last_admitted(self._list_revisions(round_id))
             if pledge:
@@ -168,8 +183,12 @@ class Pledger:
             logger.warning("pledge to %s: %s", round_id, error)
             if error.retryable or error.code == "ID_CONFLICT":  # A delayed attempt can bind the name first.
                 return False
+        except Exception:  # The executor would discard it.
+            logger.exception("pledge to %s", round_id)
+            return False
         if resource is not None:
-            self._record_offer(attempt, offer_kw, resource)
+            recheck_time = math.inf if offer_kw == listed_kw else time.monotonic() + RECHECK_INTERVAL_SECONDS
+            self._record_offer(attempt, listed_kw, resource, recheck_time)
         return True
 
     def _withdraw_pledge(self, round_id: str, pledge: Pledge) -> Pledge:
@@ -182,19 +201,6 @@ class Pledger:
 
     def _get_withdrawal_file(self, pledge: Pledge) -> Path:
         return self._withdrawal_directory / pledge["id"].partition(":")[2]
-
-    def _select_offer_kw(self, resource: Resource, update: RoundUpdate) -> int:
-        """A truncated `holders` can omit locks, so the agent then first submits the offer without energy limits."""
-        offer_kw = compute_offer_kw(resource, update)
-        if len(resource.get("holders", [])) >= MAX_LISTED_HOLDERS:
-            power_kw = compute_offer_kw({**resource, "energy_balances": []}, update)
-            try:
-                if power_kw > offer_kw and self._submit_offer(update["id"], power_kw)["status"] != "REFUSED":
-                    return power_kw
-            except ApiError as error:
-                if error.code != "INSUFFICIENT_CAPACITY":
-                    raise
-        return offer_kw
 
     def _derive_name(self, round_id: str, revision: int) -> str:
         name = hashlib.sha256(f"{self._resource['id']} {round_id}".encode()).hexdigest()[:32]
@@ -278,12 +284,17 @@ class Inverter(Device):
         logger.warning("warning for %s: %s, %s", warning["effect_id"], warning["reason"], details)
 
 
-def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
-    """Returns the most that `resource` can deliver throughout the round's window, and 0 for another product or zone."""
+def limit_offer_kw(resource: Resource, update: RoundUpdate, free_kw: int) -> int:
+    """Returns the part of `free_kw` that the round admits, which is 0 for another product or zone."""
     if resource["product"] != update["product"] or (
         update.get("zones") and resource.get("zone") not in update["zones"]
     ):
         return 0
+    return min(free_kw, update.get("max_kw", free_kw))
+
+
+def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
+    """Returns the offer by the resource's lists, with which one read checks all rounds. They can omit holdings."""
     window = update["window"]
     limits_kw: list[int] = []
     unscheduled_duration = compute_overlap(window)
@@ -300,12 +311,13 @@ def compute_offer_kw(resource: Resource, update: RoundUpdate) -> int:
         if overlap_millis := compute_overlap(window, balance["period"]) // timedelta(milliseconds=1):
             locked_kw_millis = compute_locked_kw_millis(resource, balance["period"])
             limits_kw.append((balance.get("remaining_kwh", 0) * MILLIS_PER_HOUR + locked_kw_millis) // overlap_millis)
-    return min(limits_kw)
+    return limit_offer_kw(resource, update, min(limits_kw))
 
 
 def may_have_pledge(resource: Resource, round_id: str) -> bool:
     holders = resource.get("holders", [])
-    return len(holders) >= MAX_LISTED_HOLDERS or any(holder["round_id"] == round_id for holder in holders)
+    is_truncated = resource.get("holders_truncated") or len(holders) >= MAX_LISTED_HOLDERS
+    return is_truncated or any(holder.get("round_id") == round_id for holder in holders)
 
 
 def find_last_admitted(revisions: list[Pledge]) -> Pledge | None:

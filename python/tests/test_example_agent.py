@@ -185,8 +185,8 @@ class ExampleAgentTest(unittest.TestCase):
     def test_shortens_poll_while_round_is_open(self) -> None:
         pledger = self.create_synchronous_pledger()
         page = {"updates": [create_opening("home:charge", "charge")], "next_cursor": "1"}
-        self.client.list_round_updates.side_effect = [page, EOFError]
-        self.assertRaises(EOFError, pledger.run)
+        self.client.list_round_updates.side_effect = [page, END_OF_SCRIPT]
+        self.assertRaises(SystemExit, pledger.run)
         self.assertEqual(self.client.list_round_updates.call_args.args[2], 1)
 
     def test_offers_energy_that_another_round_has_locked(self) -> None:
@@ -200,12 +200,32 @@ class ExampleAgentTest(unittest.TestCase):
         pledger._handle_update(create_opening("home:round"))
         self.assertEqual(self.client.submit_pledge.call_args.args[2]["kw"], 15)
 
-    def test_tries_full_power_if_holders_are_truncated(self) -> None:
+    def test_offers_free_shared_kw_if_lists_are_truncated_and_reads_it_again(self) -> None:
         pledger = self.create_synchronous_pledger()
+        self.enterContext(mock.patch.object(agent, "RECHECK_INTERVAL_SECONDS", 0))
+        resource = self.client.get_resource.return_value
         balance = {"period": create_window(1, 23), "remaining_kwh": 10}
-        self.client.get_resource.return_value.update(capacity_kw=40, energy_balances=[balance], holders=[{}] * 1000)
+        resource.update(capacity_kw=40, energy_balances=[balance], holders=[{}] * 1000, free_shared_kw=39)
         pledger._handle_update(create_opening("home:round"))
-        self.assertEqual({call.args[2]["kw"] for call in self.client.submit_pledge.call_args_list}, {40})
+        self.client.get_resource.assert_called_with("battery", create_window(8, 10))
+        for resource["free_shared_kw"] in (2, 5, 5):
+            pledger._check_offers()
+        self.assertEqual([call.args[2]["kw"] for call in self.client.submit_pledge.call_args_list], [39, 2, 5])
+
+    def test_offers_at_most_max_kw(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        self.client.get_resource.return_value.update(capacity_kw=40, free_shared_kw=40)
+        pledger._handle_update({**create_opening("home:round"), "max_kw": 30})
+        self.assertEqual(self.client.submit_pledge.call_args.args[2]["kw"], 30)
+
+    def test_accepts_holder_without_round_id(self) -> None:
+        self.assertFalse(agent.may_have_pledge({"holders": [{"committed": True}]}, "home:round"))
+
+    def test_continues_to_read_round_feed_after_unexpected_error(self) -> None:
+        pledger = self.create_synchronous_pledger()
+        self.enterContext(mock.patch.object(agent, "RETRY_INTERVAL_SECONDS", 0))
+        self.client.list_round_updates.side_effect = [KeyError("id"), END_OF_SCRIPT]
+        self.assertRaises(SystemExit, pledger.run)
 
     def test_raises_offer_after_energy_is_released(self) -> None:
         pledger = self.create_synchronous_pledger()

@@ -126,8 +126,10 @@ class Client:
         target = _build_target("resources", name, if_version=str(if_version))
         return cast(Resource, self._send_request(Request("DELETE", target, "id")))
 
-    def get_resource(self, name: str) -> Resource:
-        return cast(Resource, self._send_request(Request("GET", _build_target("resources", name), "id")))
+    def get_resource(self, name: str, window: Window | None = None) -> Resource:
+        """With `window`, the result has `free_kw` and `free_shared_kw` for it."""
+        query = {"start": window["start"], "end": window["end"]} if window else {}
+        return cast(Resource, self._send_request(Request("GET", _build_target("resources", name, **query), "id")))
 
     def create_token(
         self,

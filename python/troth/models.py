@@ -116,7 +116,11 @@ class Resource(ResourceTerms):
     ceiling: NotRequired[ResourceTerms]
     escrow: NotRequired[list[EscrowInterval]]
     holders: NotRequired[list[EscrowHolder]]
+    escrow_truncated: NotRequired[bool]
+    holders_truncated: NotRequired[bool]
     energy_balances: NotRequired[list[EnergyBalance]]
+    free_kw: NotRequired[int]
+    free_shared_kw: NotRequired[int]
 
 
 class PledgeTerms(TypedDict):

@@ -51,9 +51,15 @@ final class ResourceText {
             out.println();
             printEscrow(resource.getEscrowList(), out);
         }
+        if (resource.getEscrowTruncated()) {
+            out.println("Later intervals are omitted.");
+        }
         if (resource.getHoldersCount() > 0) {
             out.println();
             printHolders(resource.getHoldersList(), out);
+        }
+        if (resource.getHoldersTruncated()) {
+            out.println("Further holders are omitted.");
         }
     }
 

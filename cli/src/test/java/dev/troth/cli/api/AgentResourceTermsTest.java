@@ -28,8 +28,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The Java example agent with a product that changes after its start, a schedule and an energy budget. */
 class AgentResourceTermsTest extends ScriptedAgentFixture {
-    private static final Map<String, Long> EXPECTED_KW_BY_ROUND =
-            Map.of("own:lower", 20L, "own:higher", 60L, "own:partial", 40L, "own:budget", 15L, "own:locked", 30L);
+    private static final Map<String, Long> EXPECTED_KW_BY_ROUND = Map.of(
+            "own:lower",
+            20L,
+            "own:higher",
+            60L,
+            "own:partial",
+            40L,
+            "own:budget",
+            15L,
+            "own:locked",
+            30L,
+            "own:truncated",
+            39L,
+            "own:limited",
+            25L);
     private static final int OTHER_PRODUCT_ROUND_COUNT = 200;
 
     private final AtomicBoolean hasProductChanged = new AtomicBoolean();
@@ -78,6 +91,9 @@ class AgentResourceTermsTest extends ScriptedAgentFixture {
                 .setEscrow(Escrow.ESCROW_SHARED)
                 .setLocked(true);
         resource.addHoldersBuilder().setWindow(createWindow(9, 11)).setKw(5).setEscrow(Escrow.ESCROW_SHARED);
+        if (request.getStartMillis() == createWindow(15, 16).getStartMillis()) {
+            resource.setEscrowTruncated(true).setFreeSharedKw(39);
+        }
         response.onNext(resource.build());
         response.onCompleted();
     }
@@ -93,6 +109,9 @@ class AgentResourceTermsTest extends ScriptedAgentFixture {
             addOpening(page, "own:partial", "charge", createWindow(2, 4));
             addOpening(page, "own:budget", "charge", createWindow(5, 7));
             addOpening(page, "own:locked", "charge", createWindow(12, 13));
+            addOpening(page, "own:truncated", "charge", createWindow(15, 16));
+            addOpening(page, "own:limited", "charge", createWindow(16, 17));
+            page.getUpdatesBuilder(page.getUpdatesCount() - 1).getTermsBuilder().setMaxKw(25);
             for (int index = 0; index < OTHER_PRODUCT_ROUND_COUNT; index++) {
                 addOpening(page, "own:other-" + index, "other", createWindow(0, 1));
             }

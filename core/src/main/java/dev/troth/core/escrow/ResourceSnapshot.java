@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class ResourceSnapshot implements ResourceView {
     /** Bounds the intervals and the holders of one view. */
     private static final int MAX_ENTRY_COUNT = 1_000;
+    /** One more holder shows that the list is truncated. */
+    private static final int MAX_COPIED_HOLDER_COUNT = MAX_ENTRY_COUNT + 1;
     /** An interval visits every window that has a shared pledge, so with many of those a view has fewer intervals. */
     private static final int MAX_VISIT_COUNT = 500_000;
 
@@ -113,6 +115,13 @@ final class ResourceSnapshot implements ResourceView {
                 .getFreeKw();
     }
 
+    @Override
+    public long computeFreeSharedKw(Window window) {
+        return window.getStartMillis() < prunedUntilMillis
+                ? 0
+                : Math.clamp(createCapacity().getUnreservedKw(window), 0, Limits.MAX_CAPACITY_KW);
+    }
+
     private Capacity createCapacity() {
         Capacity capacity = new Capacity(limits, prunedEnergy);
         reservations.forEach(reserved -> capacity.add(reserved.window, reserved.committedKw + reserved.firmKw, 0, 0));
@@ -125,9 +134,14 @@ final class ResourceSnapshot implements ResourceView {
     public Resource toProto(long clockMillis) {
         long nowMillis = Math.max(blockMillis, clockMillis);
         Capacity capacity = createCapacity();
+        int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
+        List<EscrowInterval> intervals = listIntervals(capacity, nowMillis, maxIntervalCount + 1);
         return summary.toBuilder()
-                .addAllEscrow(listIntervals(capacity, nowMillis))
+                .addAllEscrow(intervals.subList(0, Math.min(intervals.size(), maxIntervalCount)))
+                .setEscrowTruncated(intervals.size() > maxIntervalCount)
+                .setHoldersTruncated(holders.size() > MAX_ENTRY_COUNT)
                 .addAllHolders(holders.stream()
+                        .limit(MAX_ENTRY_COUNT)
                         .filter(holder ->
                                 !holder.getCommitted() || holder.getWindow().getEndMillis() > nowMillis)
                         .map(holder -> markExcess(holder, capacity))
@@ -137,8 +151,7 @@ final class ResourceSnapshot implements ResourceView {
     }
 
     /** Returns consecutive intervals, from the first to the last step or holding, without the time that has passed. */
-    private List<EscrowInterval> listIntervals(Capacity capacity, long nowMillis) {
-        int maxIntervalCount = Math.clamp(MAX_VISIT_COUNT / Math.max(1, claims.size()), 1, MAX_ENTRY_COUNT);
+    private List<EscrowInterval> listIntervals(Capacity capacity, long nowMillis, int maxIntervalCount) {
         NavigableMap<Long, Amounts> increments = collectIncrements();
         List<Fitting> fittingClaims = listFittingClaims(capacity);
         List<EscrowInterval> intervals = new ArrayList<>();
@@ -247,12 +260,12 @@ final class ResourceSnapshot implements ResourceView {
                         .filter(Reservation::hasPledges)
                         .flatMap(Reservation::streamPledges)
                         .map(pledge -> describeHolder(pledge, /* isLocked= */ false))
-                        .limit(MAX_ENTRY_COUNT),
+                        .limit(MAX_COPIED_HOLDER_COUNT),
                 holdings.getClaims().getWindows().stream()
                         .flatMap(claimed -> claimed.listLargestFirst().stream())
                         .flatMap(claim ->
                                 describeClaim(claim, holdings.getGrants().find(claim.round)).stream())
-                        .limit(MAX_ENTRY_COUNT));
+                        .limit(MAX_COPIED_HOLDER_COUNT));
         Stream<EscrowHolder> withoutPledges = holdings.getGrants().listByPriority().stream()
                 .filter(grant -> grant.getHeldKw() > 0 && holdings.getClaims().find(grant.round) == null)
                 .map(ResourceSnapshot::describeGrant);
@@ -261,7 +274,7 @@ final class ResourceSnapshot implements ResourceView {
                 .filter(reservation -> reservation.committedKw > 0)
                 .flatMap(reservation -> describeCommitments(reservation).stream());
         return Stream.concat(Stream.concat(live, withoutPledges), committed)
-                .limit(MAX_ENTRY_COUNT)
+                .limit(MAX_COPIED_HOLDER_COUNT)
                 .toList();
     }
 
@@ -269,7 +282,8 @@ final class ResourceSnapshot implements ResourceView {
     private static List<EscrowHolder> describeClaim(SharedClaim claim, @Nullable Grant grant) {
         List<EscrowHolder> holders = new ArrayList<>();
         long remainingKw = grant == null ? 0 : grant.getGrantedKw();
-        for (OwnPledge pledge : claim.streamPledges().limit(MAX_ENTRY_COUNT).toList()) {
+        for (OwnPledge pledge :
+                claim.streamPledges().limit(MAX_COPIED_HOLDER_COUNT).toList()) {
             boolean isGranted = !pledge.isPending() && pledge.getHeldKw() <= remainingKw;
             remainingKw -= isGranted ? pledge.getHeldKw() : 0;
             holders.add(describeHolder(pledge, isGranted || pledge.isLocked()));

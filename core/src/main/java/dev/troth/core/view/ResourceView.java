@@ -19,6 +19,9 @@ public interface ResourceView {
     /** Returns the largest firm pledge that {@code window} admits. Do not call it on the fold thread. */
     long computeFreeKw(Window window);
 
+    /** As {@link #computeFreeKw}, for a round's only shared pledge. */
+    long computeFreeSharedKw(Window window);
+
     /** Returns the height of the block that has the resource's last event. */
     long getLastEventHeight();
 }

@@ -18,6 +18,7 @@ import dev.troth.core.view.StateQueries;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
+import dev.troth.proto.Window;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,29 @@ class ResourceViewTest extends ResourceScenario {
         assertThat(tryCommit(createWindow(1, 4), 1).getCode()).isEqualTo(ERROR_CODE_INVALID_STATE);
         assertThat(view.computeFreeKw(createWindow(2, 4))).isEqualTo(CAPACITY_KW);
         commitPower(createWindow(2, 4), CAPACITY_KW);
+    }
+
+    @Test
+    void flagsTruncatedListsAndCountsTheOmittedHoldingsInFreeSharedKw() {
+        putAccepted(ADMIN, createTerms());
+        Window lateWindow = createWindow(1_300, 1_301);
+        commitPower(lateWindow, 1);
+        for (int index = 0; index < 1_000; index++) {
+            if (index == 400) {
+                assertThat(getResource(BATTERY).getHoldersTruncated()).isFalse();
+                assertThat(getResource(BATTERY).getEscrowTruncated()).isFalse();
+            }
+            String roundId = openRound(createWindow(index + 1, index + 2), HOUR / 2);
+            submitPledge(roundId, "shared-" + index, Requests.createShared(BATTERY, CAPACITY_KW));
+        }
+        ResourceView view = federation.getOrganization("east").getQueries().getResource("battery");
+
+        assertThat(view.toProto().getHoldersList()).hasSize(1_000).noneMatch(EscrowHolder::getCommitted);
+        assertThat(view.toProto().getHoldersTruncated()).isTrue();
+        assertThat(view.toProto().getEscrowList()).hasSize(500);
+        assertThat(view.toProto().getEscrowTruncated()).isTrue();
+        assertThat(view.computeFreeSharedKw(lateWindow)).isEqualTo(CAPACITY_KW - 1);
+        assertThat(view.computeFreeSharedKw(createWindow(1, 2))).isEqualTo(CAPACITY_KW);
     }
 
     /** Expected failure: the last holder should be home:round-4. */

@@ -126,6 +126,7 @@ final class StateReads {
     private Resource describeResource(ResourceView view, Optional<Window> window) {
         Resource.Builder resource = view.toProto(time.getLowerBoundMillis()).toBuilder();
         window.map(view::computeFreeKw).ifPresent(resource::setFreeKw);
+        window.map(view::computeFreeSharedKw).ifPresent(resource::setFreeSharedKw);
         return resource.build();
     }
 

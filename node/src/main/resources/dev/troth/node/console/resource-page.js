@@ -92,6 +92,8 @@ export class ResourcePage {
     const budgets = listBudgets(resource).filter((budget) => !hasEnded(budget.period));
     const chartEndMillis = Date.parse(intervals.at(-1)?.window.end);
     const isPartial =
+      resource.escrow_truncated ||
+      resource.holders_truncated ||
       Math.max(intervals.length, holders.length) >= MAX_ENTRY_COUNT ||
       holders.some((holder) => Date.parse(holder.window.end) > chartEndMillis);
     return [
