@@ -79,7 +79,12 @@ decode_grant_report = create_decoder(
     }
 )
 decode_standby_call = create_decoder(
-    {1: ("numbers", decode_packed_varints), 2: ("called_kw", decode_packed_varints), 3: ("remaining_kw", int)}
+    {
+        1: ("numbers", decode_packed_varints),
+        2: ("called_kw", decode_packed_varints),
+        3: ("remaining_kw", int),
+        4: ("displaced_numbers", decode_packed_varints),
+    }
 )
 decode_event = create_decoder(
     {

@@ -104,6 +104,7 @@ class RoundLog:
             elif state.time < self.end:
                 acknowledged_ids.add(self.pledge_ids[report["number"]])
         call = event.get("standby_called", {"numbers": [], "called_kw": []})
+        cancelled_ids |= self.get_ids(call.get("displaced_numbers", []))
         called = {
             self.pledge_ids[number]: self.create_member(self.pledge_ids[number], kw)
             for number, kw in zip(call["numbers"], call["called_kw"], strict=True)

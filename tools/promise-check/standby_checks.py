@@ -71,6 +71,8 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
         is_in_range = get_min_kw(log, pledge_id) <= after.members[pledge_id].kw <= log.pledges[pledge_id]["kw"]
         if not (is_in_range and pledge_id in before.standby and pledge_id in holding):
             yield f"{pledge_id} was called for {after.members[pledge_id].kw} kW, against its terms or its disposition"
+    for pledge_id in log.get_ids(call.get("displaced_numbers", [])).intersection(before.solve_without()):
+        yield f"{log.id} displaced {pledge_id}, whose condition was true"
     restoring_ids = {
         each for each in called_ids if after.get_expected_kw([each]) + after.members[each].kw < after.get_expected_kw()
     }

@@ -67,6 +67,9 @@ final class ContingencyModel {
                 || Terms.isCancelling(event.getEffectReported().getResponse())) {
             lossMillis = timeMillis;
         }
+        if (event.getStandbySearchLimited() && createOracle().isPresent() && isExactInstance()) {
+            violations.add(STANDBY, "round %s had no cause for standby_search_limited", round.id);
+        }
         switch (event.getKindCase()) {
             case OFFER_ANSWERED -> {
                 if (event.getOfferAnswered().hasNumber()) {
@@ -162,8 +165,8 @@ final class ContingencyModel {
                 && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw();
     }
 
-    /** Returns the call that the definition gives now, if no owner is silent or overdue and the calls can be listed. */
-    private Optional<long[]> findDefinedCall() {
+    /** Returns the definition of the next call, if no owner is silent or overdue. */
+    private Optional<StandbyOracle> createOracle() {
         ClosingModel closing = round.closing;
         if (closing == null
                 || !round.blockVersion.includesVersion5()
@@ -179,20 +182,38 @@ final class ContingencyModel {
         long[] expectedKw = round.pledges.stream()
                 .mapToLong(pledge -> isExpected(pledge) ? pledge.committedKw : 0)
                 .toArray();
-        return new StandbyOracle(
-                        terms,
-                        solver.offers,
-                        solver.conditions,
-                        liveKw,
-                        expectedKw,
-                        solver.select(HomePledge::isCallable))
-                .findCall();
+        return Optional.of(new StandbyOracle(
+                terms, solver.offers, solver.conditions, liveKw, expectedKw, solver.select(HomePledge::isCallable)));
     }
 
-    private boolean preventsStandDown(long[] callKw) {
+    private boolean isExactInstance() {
+        RoundSolver solver = round.getSolver();
+        BitSet active = solver.select(pledge -> pledge.isCommitted() || pledge.retained);
+        return new SelectionOracle(terms, solver.offers, solver.conditions, active, new BitSet(), List.of())
+                .isExactInstance();
+    }
+
+    /** Returns whether the defined call is known, and leaves at least {@code requiredKw}. */
+    private boolean canRestore(long requiredKw, long timeMillis) {
+        return canCall(timeMillis)
+                && createOracle()
+                        .filter(oracle -> oracle.findCall().isPresent() && oracle.getRemainingKw() >= requiredKw)
+                        .isPresent();
+    }
+
+    private void applyDisplacement(List<HomePledge> displaced, long[] callKw) {
+        BitSet holding = round.getSolver().solveCalled(HomePledge::isLive);
         Map<Integer, Long> kwByIndex = new HashMap<>();
         SelectionOracle.selectCalled(callKw).stream().forEach(index -> kwByIndex.put(index, callKw[index]));
-        return round.getSolver().sumRemainingKwAfter(kwByIndex) >= terms.getRequiredKw();
+        if (!round.blockVersion.includesVersion5()
+                || terms.getMaxKw() == 0
+                || round.getSolver().sumRemainingKwAfter(kwByIndex) <= terms.getMaxKw()
+                || displaced.stream()
+                        .anyMatch(pledge ->
+                                !pledge.isCommitted() || !pledge.isLive() || holding.get(pledge.number - 1))) {
+            violations.add(STANDBY, "round %s displaced an effect that holds, or that fits max_kw", round.id);
+        }
+        displaced.forEach(pledge -> pledge.displaced = true);
     }
 
     private void checkAccepted(Offer offer) {
@@ -254,7 +275,8 @@ final class ContingencyModel {
         for (int position = 0; position < called.size(); position++) {
             callKw[called.get(position).number - 1] = call.getCalledKw(position);
         }
-        findDefinedCall()
+        createOracle()
+                .flatMap(StandbyOracle::findCall)
                 .filter(definedKw -> !Arrays.equals(definedKw, callKw))
                 .ifPresent(definedKw -> violations.add(
                         STANDBY,
@@ -262,6 +284,9 @@ final class ContingencyModel {
                         round.id,
                         Arrays.toString(callKw),
                         Arrays.toString(definedKw)));
+        if (call.getDisplacedNumbersCount() > 0) {
+            applyDisplacement(listPledges(call.getDisplacedNumbersList()), callKw);
+        }
         for (int position = 0; position < called.size(); position++) {
             HomePledge pledge = called.get(position);
             pledge.disposition = DISPOSITION_COMMITTED;
@@ -404,10 +429,7 @@ final class ContingencyModel {
         boolean hasCause = !order.getEndedBy().isEmpty()
                 || (canCancel(timeMillis)
                         && sumRemainingKw() < terms.getRequiredKw()
-                        && !(canCall(timeMillis)
-                                && findDefinedCall()
-                                        .filter(this::preventsStandDown)
-                                        .isPresent()));
+                        && !canRestore(terms.getRequiredKw(), timeMillis));
         if (!hasCause
                 || order.getAtMillis() < timeMillis
                 || order.getAtMillis()
@@ -422,9 +444,10 @@ final class ContingencyModel {
             violations.add(STAND_DOWN, "round %s did not stand down with remaining_kw=%d", round.id, remainingKw);
         }
         if (remainingKw < terms.getTargetKw()
-                && terms.getMaxKw() == 0
                 && canCall(timeMillis)
-                && streamUnconditionalStandby().findAny().isPresent()) {
+                && (terms.getMaxKw() == 0
+                        ? streamUnconditionalStandby().findAny().isPresent()
+                        : canRestore(terms.getTargetKw(), timeMillis))) {
             violations.add(STANDBY, "round %s reported a shortfall before calling its standby pledges", round.id);
         }
     }

@@ -56,6 +56,9 @@ final class HomePledge {
     /** A notice has named the pledge. */
     boolean lost;
 
+    /** A standby call has displaced the pledge, so the next notice must name it. */
+    boolean displaced;
+
     /** The outcome retained the pledge as standby. */
     boolean retained;
 
@@ -88,7 +91,7 @@ final class HomePledge {
     }
 
     boolean isLive() {
-        return !cancelled && !lost;
+        return !cancelled && !lost && !displaced;
     }
 
     boolean isCallable() {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class StandbyOracle {
     private static final long MAX_CALL_COUNT = 20_000;
+    private static final long MAX_DISPLACING_CALL_COUNT = 100_000;
 
     private final RoundTerms terms;
     private final List<Offer> offers;
@@ -26,10 +27,14 @@ public final class StandbyOracle {
     private final int[] callable;
 
     private long[] bestKw;
+    private long bestRemainingKw;
     private long bestRank = -1;
 
     /** The expected effects that hold only beside standby. */
     private int[] restorable = {};
+
+    /** The effects whose conditions are false without a call. A call may leave any of them lost. */
+    private int[] displaceable = {};
 
     private boolean holdsTarget;
 
@@ -71,6 +76,11 @@ public final class StandbyOracle {
 
     /** Returns the called amounts, which are all 0 if no call adds power, or nothing if there are too many calls to list. */
     public Optional<long[]> findCall() {
+        long[] holdingLiveKw = solveWith(liveKw, new long[offers.size()]);
+        displaceable = IntStream.range(0, offers.size())
+                .filter(index -> terms.getMaxKw() != 0 && liveKw[index] > 0 && conditions.addsToTotal(index))
+                .filter(index -> holdingLiveKw[index] == 0)
+                .toArray();
         double callCount = Arrays.stream(callable)
                 .mapToDouble(index -> getTerms(index).getKw() - Terms.getMinKw(getTerms(index)) + 2)
                 .reduce(Math.max(1, offers.size() / 16), (first, second) -> first * second);
@@ -86,8 +96,24 @@ public final class StandbyOracle {
                 .filter(index -> uncalledKw[index] == 0 && restoredKw[index] > 0)
                 .toArray();
         holdsTarget = sumKw(uncalledKw) >= terms.getTargetKw();
-        visitCalls(0, new long[offers.size()]);
+        visitCalls(0, new long[offers.size()], /* maskCount= */ 1);
+        if (bestRank < 2 * terms.getTargetKw() && displaceable.length > 0 && callable.length > 0) {
+            if (callCount * Math.pow(2, displaceable.length) > MAX_DISPLACING_CALL_COUNT) {
+                return Optional.empty();
+            }
+            visitCalls(0, new long[offers.size()], 1 << displaceable.length);
+        }
         return Optional.of(bestKw);
+    }
+
+    /** Returns the total of the live effects and the call that {@link #findCall} has returned, without displaced effects. */
+    public long getRemainingKw() {
+        return bestRemainingKw;
+    }
+
+    /** Returns whether the call that {@link #findCall} has returned must displace an effect. */
+    public boolean displacesEffect() {
+        return bestRank % 2 == 0;
     }
 
     /** The target counts first. Then all restored conditions do, and then the first one if the target needs no call. */
@@ -97,7 +123,7 @@ public final class StandbyOracle {
             return sumKw(holdingKw);
         }
         if (Arrays.stream(restorable).allMatch(index -> holdingKw[index] > 0)) {
-            return Long.MAX_VALUE;
+            return targetKw + offers.size() + 1;
         }
         return targetKw
                 + Arrays.stream(restorable)
@@ -108,23 +134,38 @@ public final class StandbyOracle {
     }
 
     /** Visits the calls from the cheapest up, so the first of equal ranks is the result. */
-    private void visitCalls(int position, long[] callKw) {
+    private void visitCalls(int position, long[] callKw, int maskCount) {
         if (position < callable.length) {
             PledgeTerms pledge = getTerms(callable[position]);
             for (long kw = 0; kw <= pledge.getKw(); kw = Math.max(kw + 1, Terms.getMinKw(pledge))) {
                 callKw[callable[position]] = kw;
-                visitCalls(position + 1, callKw);
+                visitCalls(position + 1, callKw, maskCount);
             }
             return;
         }
-        long[] holdingKw = solveWith(expectedKw, callKw);
-        long rank = rankCall(holdingKw);
-        if (rank > bestRank
-                && Arrays.stream(callable).allMatch(index -> holdingKw[index] == callKw[index])
-                && (terms.getMaxKw() == 0 || sumKw(solveWith(liveKw, callKw)) <= terms.getMaxKw())) {
-            bestRank = rank;
-            bestKw = callKw.clone();
+        for (int displacedMask = 0; displacedMask < maskCount; displacedMask++) {
+            long[] holdingKw = solveWith(removeDisplaced(expectedKw, displacedMask), callKw);
+            // Only a larger total, up to the target, justifies a displacement.
+            long rank = displacedMask == 0
+                    ? 2 * rankCall(holdingKw) + 1
+                    : 2 * Math.min(sumKw(holdingKw), terms.getTargetKw());
+            if (rank > bestRank && Arrays.stream(callable).allMatch(index -> holdingKw[index] == callKw[index])) {
+                long remainingKw = sumKw(solveWith(removeDisplaced(liveKw, displacedMask), callKw));
+                if (terms.getMaxKw() == 0 || remainingKw <= terms.getMaxKw()) {
+                    bestRank = rank;
+                    bestKw = callKw.clone();
+                    bestRemainingKw = remainingKw;
+                }
+            }
         }
+    }
+
+    private long[] removeDisplaced(long[] amountsKw, int displacedMask) {
+        long[] keptKw = amountsKw.clone();
+        IntStream.range(0, displaceable.length)
+                .filter(position -> (displacedMask >> position & 1) != 0)
+                .forEach(position -> keptKw[displaceable[position]] = 0);
+        return keptKw;
     }
 
     private long[] solveWith(long[] baseKw, long[] callKw) {

@@ -94,7 +94,9 @@ public final class EventDescriptions {
     }
 
     String describeEvent(RoundEvent event, long timeMillis) {
-        return describeStep(event) + describeFreshness(event, timeMillis);
+        return describeStep(event)
+                + describeSearchLimit(event.getStandbySearchLimited())
+                + describeFreshness(event, timeMillis);
     }
 
     private String describeStep(RoundEvent event) {
@@ -164,7 +166,10 @@ public final class EventDescriptions {
                                 .mapToLong(Long::longValue)
                                 .sum() + " kW from standby: "
                         + listPledges(event.getStandbyCalled().getNumbersList())
-                        + describeSearchLimit(event.getStandbyCalled().getSearchLimited());
+                        + (event.getStandbyCalled().getDisplacedNumbersCount() == 0
+                                ? ""
+                                : "; max_kw leaves no room to restore "
+                                        + listPledges(event.getStandbyCalled().getDisplacedNumbersList()));
             case STANDBY_RELEASED ->
                 "released from standby: "
                         + listPledges(event.getStandbyReleased().getNumbersList());

@@ -37,7 +37,13 @@ final class FitSearch {
         }
     }
 
+    /** Returns a problem that has the cheapest fit of the searched one within a range of totals, and no other fits. */
+    interface RangeRestriction {
+        FitProblem restrictRange(long lowestKw, long highestKw);
+    }
+
     private final FitProblem problem;
+    private final RangeRestriction restriction;
     private final int[] order;
     /** The limit of each stage. */
     private final long stageStepLimit;
@@ -45,9 +51,14 @@ final class FitSearch {
     private long stepCount;
 
     FitSearch(FitProblem problem) {
+        this(problem, problem::withRange, getStageStepLimit(problem.graph()));
+    }
+
+    FitSearch(FitProblem problem, RangeRestriction restriction, long stageStepLimit) {
         this.problem = problem;
+        this.restriction = restriction;
+        this.stageStepLimit = stageStepLimit;
         order = problem.order();
-        stageStepLimit = getStageStepLimit(problem.graph());
     }
 
     static long getStageStepLimit(ConditionGraph graph) {
@@ -119,8 +130,9 @@ final class FitSearch {
         NavigableSet<Long> lowestTotalsKw = listRangeStarts();
         for (long lowestKw : lowestTotalsKw) {
             Long nextKw = lowestTotalsKw.higher(lowestKw);
-            long highestKw = nextKw == null ? problem.capKw() : nextKw - 1;
-            var bounds = new FitBounds(problem.withRange(lowestKw, highestKw));
+            FitProblem part = restriction.restrictRange(lowestKw, nextKw == null ? problem.capKw() : nextKw - 1);
+            long highestKw = part.capKw();
+            var bounds = new FitBounds(part);
             stepCount += bounds.getStepCount();
             if (stepCount >= stepLimit) {
                 return null;
@@ -129,7 +141,7 @@ final class FitSearch {
                 continue;
             }
             long[] upperKw = bounds.listUpperKw();
-            int[] cheapestFirst = listCountedCheapestFirst(problem, Amounts.selectMembers(upperKw));
+            int[] cheapestFirst = listCountedCheapestFirst(part, Amounts.selectMembers(upperKw));
             long fixedKw = Amounts.sumCountedKw(problem.graph(), upperKw)
                     - Arrays.stream(cheapestFirst)
                             .mapToLong(index -> upperKw[index])

@@ -32,6 +32,7 @@ final class Contingency {
     private final BitSet callable;
     private final BitSet silent;
     private final BitSet timedOut;
+    private final BitSet displaced;
     private final BitSet unconfirmedOwners;
     private final AwaitedReports awaited;
     private @Nullable StandDown standDown;
@@ -49,6 +50,7 @@ final class Contingency {
         awaited = new AwaitedReports(row.getDispatchesList());
         standDown = row.hasStandDown() ? row.getStandDown() : null;
         standDownReported = row.getStandDownReported();
+        displaced = PledgeSets.decode(row.getDisplaced());
         callableKw = row.getCallableKw();
         calledKw = row.getCalledKw();
         lossMillis = row.getLossMillis();
@@ -87,8 +89,10 @@ final class Contingency {
                 timedOut.or(PledgeSets.fromNumbers(
                         event.getAcknowledgementTimedOut().getNumbersList()));
             }
-            case NOTICE_SENT ->
+            case NOTICE_SENT -> {
                 event.getNoticeSent().getLostNumbersList().forEach(number -> awaited.remove(number - 1));
+                displaced.clear();
+            }
             case EFFECT_REPORTED -> applyReport(round, event.getEffectReported(), timeMillis);
             case PARTICIPANT_RETIRED ->
                 RetiredOwners.listDeclines(event.getParticipantRetired())
@@ -149,6 +153,10 @@ final class Contingency {
         return timedOut;
     }
 
+    BitSet getDisplaced() {
+        return displaced;
+    }
+
     AwaitedReports getAwaited() {
         return awaited;
     }
@@ -167,6 +175,7 @@ final class Contingency {
                 .setUnconfirmedOwners(PledgeSets.encode(unconfirmedOwners))
                 .addAllDispatches(awaited.toRows())
                 .setStandDownReported(standDownReported)
+                .setDisplaced(PledgeSets.encode(displaced))
                 .setCallableKw(callableKw)
                 .setCalledKw(calledKw)
                 .setLossMillis(lossMillis);
@@ -189,6 +198,7 @@ final class Contingency {
                                     .setCommittedKw(kw == pledges.getKw(index) ? 0 : kw)));
         }
         awaited.addDispatch(PledgeSets.fromNumbers(call.getNumbersList()), timeMillis);
+        displaced.or(PledgeSets.fromNumbers(call.getDisplacedNumbersList()));
     }
 
     private void applyReport(RoundActor round, EffectReport report, long timeMillis) {

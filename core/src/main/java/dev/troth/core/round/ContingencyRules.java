@@ -46,6 +46,9 @@ final class ContingencyRules {
     /** Set by {@link #decideNextEvent}. */
     private boolean awaitsOwners;
 
+    /** Set by {@link #selectCall}. */
+    private boolean isSearchLimited;
+
     ContingencyRules(RoundActor round, Contingency state, HomeContext home) {
         this.round = round;
         this.state = state;
@@ -67,6 +70,9 @@ final class ContingencyRules {
         RoundEvent next = event != null
                 ? event.build()
                 : awaitsOwners ? null : new DecidedEvaluation(round, home).decideNextEvent();
+        if (next != null && isSearchLimited) {
+            next = next.toBuilder().setStandbySearchLimited(true).build();
+        }
         return next != null && readsFreshness()
                 ? ClosingEvaluation.addEvidence(next.toBuilder().clearFreshness(), round, home)
                 : next;
@@ -186,7 +192,10 @@ final class ContingencyRules {
                     .setStoodDown(StandDown.newBuilder()
                             .setAtMillis(home.nowMillis())
                             .setOrderedAtMillis(home.nowMillis())
-                            .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()));
+                            .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()
+                                    + (isSearchLimited
+                                            ? " with the best standby call found before the search's step limit"
+                                            : "")));
         }
         awaitsOwners = call != null
                 && (terms.getMaxKw() != 0
@@ -322,11 +331,13 @@ final class ContingencyRules {
                 .toList();
         int[] order = sortCallable(standby, silentOwners, omittedOwners);
         SortedMap<Integer, Long> calledKw;
+        BitSet displaced = new BitSet(0);
         StandbyCall.Builder call = StandbyCall.newBuilder();
         if (usesSearch) {
             StandbySelection selection = solver.createStandbySelection(committed, live, expected, silentOwnerPledges);
             calledKw = selection.selectCall(order);
-            call.setSearchLimited(selection.isLimited());
+            displaced = selection.getDisplaced();
+            isSearchLimited |= selection.isLimited();
             home.searchSteps().accept(selection.getStepCount());
         } else {
             calledKw = standby.selectCall(committed, live, expected, order, silentOwnerPledges, terms);
@@ -334,7 +345,8 @@ final class ContingencyRules {
         if (calledKw.isEmpty()) {
             return null;
         }
-        call.setRemainingKw(standby.computeRemainingKw(committed, live, calledKw));
+        call.setRemainingKw(standby.computeRemainingKw(committed, PledgeSets.subtract(live, displaced), calledKw));
+        PledgeSets.forEachNumber(displaced, call::addDisplacedNumbers);
         calledKw.forEach((index, kw) -> call.addNumbers(index + 1).addCalledKw(kw));
         return call.build();
     }

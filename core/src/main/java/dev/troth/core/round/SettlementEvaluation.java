@@ -45,8 +45,9 @@ final class SettlementEvaluation {
     }
 
     static RoundEvent decideNotice(RoundActor round, Selection selection) {
-        BitSet undeclined =
-                PledgeSets.subtract(selection.getMembers(), round.getPledges().selectDeclined());
+        BitSet undeclined = PledgeSets.subtract(
+                PledgeSets.unite(selection.getMembers(), round.getDisplaced()),
+                round.getPledges().selectDeclined());
         BitSet holding = selection.solve(undeclined);
         Notice.Builder notice = Notice.newBuilder().setRemainingKw(selection.getTotalKw(holding));
         PledgeSets.forEachNumber(

@@ -30,13 +30,25 @@ class StandbySelectionTest {
                 .hasSizeGreaterThan(10);
     }
 
+    @Test
+    void prunesTheCallsThatExceedMaxKwAmongConditionalPledges() {
+        var round = new PlantedRound(2, /* resourceCount= */ 100, /* siblingCount= */ 10, /* conditionalPercent= */ 30);
+
+        assertThat(round.countStandbySteps()).isLessThan(1_000_000);
+    }
+
     /** A random part of a round is committed, of which some effects are declined or silent. The rest is on standby. */
     private static boolean departsFromOracle(long seed, boolean usesVersion4) {
         var round = new SmallRound(seed, 3, 9, 9);
         var random = new SplittableRandom(~seed);
-        Solver solver = round.compileSolver();
         int count = round.offers.size();
-        BitSet members = solver.solve(PledgeSets.select(count, _ -> random.nextBoolean()));
+        BitSet members = round.compileSolver().solve(PledgeSets.select(count, _ -> random.nextBoolean()));
+        long committedKw = round.compileSolver().getTotalKw(members);
+        // Restored effects compete with the call only if the committed pledges nearly fill max_kw.
+        if (seed % 2 == 1 && committedKw > 0) {
+            round.setLimits(Math.max(1, committedKw - random.nextInt(3)), committedKw + random.nextInt(3));
+        }
+        Solver solver = round.compileSolver();
         Selection committed =
                 solver.restoreSelection(count, index -> members.get(index) ? solver.getPledgedKw(index) : 0);
         BitSet live = PledgeSets.filter(members, _ -> random.nextInt(3) != 0);
@@ -47,21 +59,29 @@ class StandbySelectionTest {
         }
         StandbyOrder standby = solver.createStandbyOrder();
         int[] order = standby.sortByMerit(callable);
+        StandbySelection selection = solver.createStandbySelection(committed, live, expected, List.of());
         Map<Integer, Long> call = usesVersion4
                 ? standby.selectCall(committed, live, expected, order, List.of(), round.terms)
-                : solver.createStandbySelection(committed, live, expected, List.of())
-                        .selectCall(order);
+                : selection.selectCall(order);
         long[] callKw = new long[count];
         call.forEach((index, kw) -> callKw[index] = kw);
-        return new StandbyOracle(
-                        round.terms,
-                        round.offers,
-                        round.mapIndexesById(),
-                        listKw(round, live),
-                        listKw(round, expected),
-                        callable)
-                .findCall()
-                .filter(oracleKw -> !Arrays.equals(oracleKw, callKw))
+        var oracle = new StandbyOracle(
+                round.terms,
+                round.offers,
+                round.mapIndexesById(),
+                listKw(round, live),
+                listKw(round, expected),
+                callable);
+        BitSet displaced = selection.getDisplaced();
+        long maxKw = round.terms.getMaxKw() == 0 ? Long.MAX_VALUE : round.terms.getMaxKw();
+        return oracle.findCall()
+                .filter(oracleKw -> !Arrays.equals(oracleKw, callKw)
+                        || selection.isLimited()
+                        || oracle.displacesEffect() == displaced.isEmpty()
+                        || displaced.intersects(committed.solve(live))
+                        || (!call.isEmpty()
+                                && standby.computeRemainingKw(committed, PledgeSets.subtract(live, displaced), call)
+                                        > maxKw))
                 .isPresent();
     }
 

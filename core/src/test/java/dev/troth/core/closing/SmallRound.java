@@ -21,7 +21,7 @@ public final class SmallRound {
     private static final int CLAIM_COUNT = 2;
 
     public final List<Offer> offers = new ArrayList<>();
-    public final RoundTerms terms;
+    public RoundTerms terms;
     final BitSet all = new BitSet();
     final BitSet confirmed = new BitSet();
     private final SplittableRandom random;
@@ -73,6 +73,14 @@ public final class SmallRound {
                 .setTargetKw(targetKw)
                 .setCapKw(capKw)
                 .setMaxKw(random.nextBoolean() ? 0 : capKw + random.nextInt(2))
+                .build();
+    }
+
+    public void setLimits(long targetKw, long maxKw) {
+        terms = terms.toBuilder()
+                .setTargetKw(targetKw)
+                .setCapKw(targetKw)
+                .setMaxKw(maxKw)
                 .build();
     }
 

@@ -15,11 +15,27 @@ class StandbySearchLimitTest extends ContingencyScenario {
     /** Every sum of the standby pledges is 0 or 1 modulo 1,000, so none is the target, and no table fits the step limit. */
     @Test
     void showsThatTheSearchForACallGaveUp() {
+        runUntilTrip(/* requiredKw= */ 0);
+
+        assertThat(getRound(ROUND).getCalledKw()).isPositive();
+        assertThat(getRound(ROUND).getSearchLimited()).isTrue();
+    }
+
+    @Test
+    void statesInTheStandDownThatTheSearchGaveUp() {
+        runUntilTrip(TARGET_KW);
+
+        assertThat(getRound(ROUND).getStandDown().getReason()).contains("step limit");
+        assertThat(getRound(ROUND).getSearchLimited()).isTrue();
+    }
+
+    private void runUntilTrip(long requiredKw) {
         putResources(4 * TARGET_KW, "east:plant", "west:fleet");
         openRound(
                 ROUND,
                 createRoundTerms(TARGET_KW)
                         .setCapKw(TARGET_KW)
+                        .setRequiredKw(requiredKw)
                         .setMaxKw(TARGET_KW)
                         .setStandbyKw(4 * TARGET_KW));
         submitAccepted(ROUND, "plant", createFirm("east:plant", TARGET_KW));
@@ -36,8 +52,5 @@ class StandbySearchLimitTest extends ContingencyScenario {
 
         respond(EFFECT_RESPONSE_DECLINED, "east:plant");
         federation.runFor(1_000);
-
-        assertThat(getRound(ROUND).getCalledKw()).isPositive();
-        assertThat(getRound(ROUND).getSearchLimited()).isTrue();
     }
 }
