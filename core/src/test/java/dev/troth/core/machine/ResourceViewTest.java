@@ -15,10 +15,14 @@ import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.StateQueries;
+import dev.troth.proto.Command;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Window;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -66,14 +70,22 @@ class ResourceViewTest extends ResourceScenario {
         putAccepted(ADMIN, createTerms());
         Window lateWindow = createWindow(1_300, 1_301);
         commitPower(lateWindow, 1);
-        for (int index = 0; index < 1_000; index++) {
-            if (index == 400) {
-                assertThat(getResource(BATTERY).getHoldersTruncated()).isFalse();
-                assertThat(getResource(BATTERY).getEscrowTruncated()).isFalse();
-            }
-            String roundId = openRound(createWindow(index + 1, index + 2), HOUR / 2);
-            submitPledge(roundId, "shared-" + index, Requests.createShared(BATTERY, CAPACITY_KW));
-        }
+        assertThat(getResource(BATTERY).getHoldersTruncated()).isFalse();
+        assertThat(getResource(BATTERY).getEscrowTruncated()).isFalse();
+        federation.executeCommands(
+                "home",
+                Requests.OPERATOR,
+                createCommands(index -> Requests.createOpen(
+                        "home:open-" + index,
+                        Requests.createRoundTerms(1)
+                                .addAudience("east")
+                                .setWindow(createWindow(index + 1, index + 2)))));
+        federation.runFor(REPLY_MILLIS);
+        federation.executeCommands(
+                "east",
+                ADMIN,
+                createCommands(index -> Requests.createSubmit(
+                        "home:open-" + index, "shared-" + index, Requests.createShared(BATTERY, CAPACITY_KW))));
         ResourceView view = federation.getOrganization("east").getQueries().getResource("battery");
 
         assertThat(view.toProto().getHoldersList()).hasSize(1_000).noneMatch(EscrowHolder::getCommitted);
@@ -82,6 +94,10 @@ class ResourceViewTest extends ResourceScenario {
         assertThat(view.toProto().getEscrowTruncated()).isTrue();
         assertThat(view.computeFreeSharedKw(lateWindow)).isEqualTo(CAPACITY_KW - 1);
         assertThat(view.computeFreeSharedKw(createWindow(1, 2))).isEqualTo(CAPACITY_KW);
+    }
+
+    private static List<Command> createCommands(IntFunction<Command> factory) {
+        return IntStream.range(0, 1_000).mapToObj(factory).toList();
     }
 
     /** Expected failure: the last holder should be home:round-4. */
