@@ -7,6 +7,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundEvent;
@@ -17,10 +18,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Irregular chains of one home's rounds, in which an outage or a cancellation can make a prediction wrong. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_4")
 class RandomChainTest {
     private static final int ROUND_COUNT = 14;
     private static final List<String> OWNER_IDS = List.of("home", "east", "west", "north");
@@ -29,7 +34,8 @@ class RandomChainTest {
         private final SplittableRandom random;
         private final List<String> roundIds = new ArrayList<>();
 
-        Workload(long seed) {
+        Workload(long seed, Rules rules) {
+            super(rules);
             random = new SplittableRandom(seed);
         }
 
@@ -69,11 +75,17 @@ class RandomChainTest {
         }
     }
 
+    private final Rules rules;
+
+    RandomChainTest(Rules rules) {
+        this.rules = rules;
+    }
+
     @Test
     void keepsEveryPromiseWhileRoundsYield() {
         AtomicInteger yieldingRunCount = new AtomicInteger();
         Seeds.checkAll(30, seed -> {
-            var workload = new Workload(seed);
+            var workload = new Workload(seed, rules);
             workload.openRounds();
             workload.injectFault();
             workload.federation.runFor(60_000);
@@ -87,13 +99,13 @@ class RandomChainTest {
                 yieldingRunCount.incrementAndGet();
             }
         });
-        assertThat(yieldingRunCount).hasValueGreaterThan(10);
+        checkYieldingRunCount(yieldingRunCount.get(), 11);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {4_849, 5_269, 7_893})
     void resumesAParkedRoundInTheBlockOfAYieldAtTheHome(long seed) throws VerificationException {
-        var workload = new Workload(seed);
+        var workload = new Workload(seed, rules);
         workload.openRounds();
         workload.injectFault();
         workload.federation.runFor(60_000);
@@ -106,7 +118,7 @@ class RandomChainTest {
     void decidesEveryOtherRoundBesideASilentOwner() {
         AtomicInteger yieldingRunCount = new AtomicInteger();
         Seeds.checkAll(20, seed -> {
-            var workload = new Workload(seed);
+            var workload = new Workload(seed, rules);
             workload.openRounds();
             String silentId = OWNER_IDS.get(workload.random.nextInt(1, OWNER_IDS.size()));
             workload.federation.runUntil(DEADLINE + workload.random.nextInt(-100, 100));
@@ -135,6 +147,15 @@ class RandomChainTest {
             workload.federation.runUntil(DEADLINE + 120_000);
             Promises.checkAll(workload.federation);
         });
-        assertThat(yieldingRunCount).hasValueGreaterThan(2);
+        checkYieldingRunCount(yieldingRunCount.get(), 3);
+    }
+
+    /** Since version 5 these rounds never yield, because their limit is an hour later. */
+    private void checkYieldingRunCount(int runCount, int minVersion4Count) {
+        if (rules == Rules.VERSION_4) {
+            assertThat(runCount).isGreaterThanOrEqualTo(minVersion4Count);
+        } else {
+            assertThat(runCount).isZero();
+        }
     }
 }
