@@ -70,7 +70,7 @@ class RandomVersion2Test {
         });
 
         // ContingencyWorkload reaches standby, stand-downs, claims and delivery reports. RandomRetirementTest reaches
-        // abandonment.
+        // abandonment, and AcknowledgementExpiryTest an expiry.
         if (initialRules != Rules.VERSION_1) {
             assertThat(observed)
                     .as("the workload reaches every kind of event")
@@ -78,6 +78,7 @@ class RandomVersion2Test {
                             EscrowEvent.KindCase.RESOURCE_STATE,
                             EscrowEvent.KindCase.DELIVERY_REPORTED,
                             EscrowEvent.KindCase.EFFECT_CLAIMED,
+                            EscrowEvent.KindCase.ACKNOWLEDGEMENT_EXPIRED,
                             EscrowEvent.KindCase.GRANT_RESTORED_KW,
                             EscrowEvent.KindCase.ABANDONED,
                             EscrowEvent.KindCase.PLEDGE_STATE,
