@@ -30,6 +30,12 @@ final class Abandonment {
             "the round's home was retired before its answer arrived, and may have counted the pledge; the pledge is"
                     + " ABANDONED and gets no effect");
 
+    /** The same for a withdrawal. */
+    static final ApiError MISSING_WITHDRAWAL_ANSWER = ApiErrors.create(
+            ERROR_CODE_NOT_FOUND,
+            "the round's home was retired before its answer arrived, and may have applied the withdrawal; the pledge is"
+                    + " ABANDONED and gets no effect");
+
     private Abandonment() {}
 
     /** Ends every wait for the home. Without an outcome, whatever the home could have committed stays consumed. */

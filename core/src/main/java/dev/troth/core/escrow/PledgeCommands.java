@@ -174,6 +174,9 @@ final class PledgeCommands {
                     ERROR_CODE_INVALID_STATE,
                     "pledge " + pledge.getId() + " was replaced by " + successorId + "; withdraw that one instead");
         }
+        if (pledge.hasAbandonedWithdrawal()) {
+            return refuse(Abandonment.MISSING_WITHDRAWAL_ANSWER);
+        }
         if (!pledge.isWithdrawn() && !pledge.isWithdrawalPending()) {
             Participation round = getRound(request.getRoundId());
             ApiError refusal =

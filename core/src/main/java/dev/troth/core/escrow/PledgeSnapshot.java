@@ -37,19 +37,23 @@ final class PledgeSnapshot extends PledgeState implements PledgeView {
     @Override
     public @Nullable ApiError getRefusal() {
         if (isAbandonedWithoutAnswer()) {
-            return Abandonment.MISSING_ANSWER;
+            return wasAccepted() ? Abandonment.MISSING_WITHDRAWAL_ANSWER : Abandonment.MISSING_ANSWER;
         }
         return getDetails().hasRefusal() ? getDetails().getRefusal() : null;
     }
 
     @Override
     public boolean isAbandonedWithoutAnswer() {
+        return hasAbandonedOffer() || hasAbandonedWithdrawal();
+    }
+
+    private boolean hasAbandonedOffer() {
         return !wasAccepted() && getDisposition() == Disposition.DISPOSITION_ABANDONED;
     }
 
     @Override
     public @Nullable MessageLocation getAnswerLocation() {
-        if (isPending() || isAbandonedWithoutAnswer()) {
+        if (isPending() || hasAbandonedOffer()) {
             return null;
         }
         return MessageLocation.newBuilder()

@@ -185,6 +185,13 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isSet(PledgeField.WITHDRAWAL_PENDING);
     }
 
+    /** Returns whether the round was abandoned while a withdrawal was pending, which the home may have applied. */
+    final boolean hasAbandonedWithdrawal() {
+        return wasAccepted()
+                && getDisposition() == Disposition.DISPOSITION_ABANDONED
+                && getDetails().getRefusal().equals(Abandonment.REFUSAL);
+    }
+
     public final boolean isChangePending() {
         return isWithdrawalPending() || isSet(PledgeField.REPLACEMENT_PENDING);
     }

@@ -25,7 +25,7 @@ public interface PledgeView {
     @Nullable
     ApiError getRefusal();
 
-    /** Returns whether the round's home was retired before it answered the offer, which it may have accepted. */
+    /** Returns whether the round's home was retired before it answered the offer or a withdrawal, which it may have applied. */
     default boolean isAbandonedWithoutAnswer() {
         return false;
     }

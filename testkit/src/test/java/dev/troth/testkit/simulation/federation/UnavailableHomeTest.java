@@ -8,13 +8,18 @@ import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troth.node.api.TrothService;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.Reachability;
 import dev.troth.proto.RetireOrganizationRequest;
+import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -98,8 +103,36 @@ class UnavailableHomeTest extends TwoOrganizationScenario {
     void reportsNoConflictForAPendingPledgeOfARetiredHome() {
         openRound(Duration.ofMinutes(5));
         simulation.runFor(Duration.ofSeconds(3));
+
+        assertUnknownResultAfterRetirement(submit("pending"));
+    }
+
+    @Test
+    void reportsNoConflictForAPendingWithdrawalAtARetiredHome() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        call(getReplica(0), submit("withdrawn"));
+        call(getReplica(0), submit("kept"));
+
+        assertUnknownResultAfterRetirement(withdraw("withdrawn"));
+
+        Pledge pledge = call(getReplica(1), submit("withdrawn"));
+        assertThat(pledge.hasReceipt()).isTrue();
+        assertThat(pledge.getWithdrawalRefusal().getCode()).isEqualTo(ErrorCode.ERROR_CODE_NOT_FOUND);
+        assertRefused(getReplica(1), withdraw("kept"), ERROR_CODE_INVALID_STATE);
+    }
+
+    private static Function<TrothService, CompletableFuture<Pledge>> withdraw(String name) {
+        var request = WithdrawPledgeRequest.newBuilder()
+                .setRoundId(ROUND_ID)
+                .setName(name)
+                .build();
+        return service -> service.withdrawPledge(ADMIN, request);
+    }
+
+    private void assertUnknownResultAfterRetirement(Function<TrothService, CompletableFuture<Pledge>> request) {
         home.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofSeconds(3)));
-        var waiting = send(getReplica(0), submit("pending"));
+        var waiting = send(getReplica(0), request);
         simulation.runFor(Duration.ofSeconds(1));
 
         retireHome();
@@ -110,7 +143,7 @@ class UnavailableHomeTest extends TwoOrganizationScenario {
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         e -> assertThat(e.getError().getRetryable()).isTrue());
-        assertRefused(getReplica(1), submit("pending"), ErrorCode.ERROR_CODE_NOT_FOUND);
+        assertRefused(getReplica(1), request, ErrorCode.ERROR_CODE_NOT_FOUND);
     }
 
     @Test
