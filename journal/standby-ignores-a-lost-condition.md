@@ -18,3 +18,4 @@ the call restores the target as before. Once the target holds, a call restores t
 
 **Tests.** `StandbyConditionTest`, whose first case asserted the loss before. `StandbyOracle` has the new ranking, and `StandbySelectionTest` now also compares the rounds whose target holds.
 The history checker and the promise check accept a call beyond the target only if it restores a condition.
+At first that included the condition of a pledge in the same call, so a needless pair of pledges passed. A model that reviewed the checkers limited it to earlier effects.

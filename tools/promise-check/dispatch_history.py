@@ -41,8 +41,11 @@ class HomeState:
         excluded_ids = self.cancelled.union(omitted_ids)
         return solve_conditions({key: each for key, each in self.members.items() if key not in excluded_ids})
 
+    def solve_expected(self, omitted_ids: Iterable[str] = ()) -> dict[str, Member]:
+        return self.solve_without({*omitted_ids, *self.deferred, *(self.silent - self.acknowledged)})
+
     def get_expected_kw(self, omitted_ids: Iterable[str] = ()) -> int:
-        return get_total_kw(self.solve_without({*omitted_ids, *self.deferred, *(self.silent - self.acknowledged)}))
+        return get_total_kw(self.solve_expected(omitted_ids))
 
     def get_confirmed_ids(self) -> frozenset[str]:
         return frozenset(each for each in self.acknowledged if get_organization_id(each) not in self.unreachable_owners)

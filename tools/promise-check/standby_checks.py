@@ -73,9 +73,9 @@ def find_call_errors(log: RoundLog, call: dict, before: HomeState, after: HomeSt
             yield f"{pledge_id} was called for {after.members[pledge_id].kw} kW, against its terms or its disposition"
     for pledge_id in log.get_ids(call.get("displaced_numbers", [])).intersection(before.solve_without()):
         yield f"{log.id} displaced {pledge_id}, whose condition was true"
-    restoring_ids = {
-        each for each in called_ids if after.get_expected_kw([each]) + after.members[each].kw < after.get_expected_kw()
-    }
+    # The condition of a pledge in the same call is no reason for it.
+    earlier_ids = {key for key, each in after.solve_expected().items() if each.counted_kw and key not in called_ids}
+    restoring_ids = {each for each in called_ids if not earlier_ids <= after.solve_expected([each]).keys()}
     if not restoring_ids and (
         before.get_expected_kw() >= target_kw or all(after.get_expected_kw([each]) >= target_kw for each in called_ids)
     ):

@@ -312,11 +312,12 @@ final class ContingencyModel {
         }
         checkSupport(called, expected, hasAlternative);
         HomePledge last = called.stream().max(createCallOrder()).orElseThrow();
-        long othersKw = solver.sumCalledKw(
-                solver.solveCalled(pledge -> expected.get(pledge.number - 1) && pledge.number != last.number));
-        boolean restoresCondition =
-                round.blockVersion.includesVersion5() && othersKw + last.committedKw < solver.sumCalledKw(expected);
-        if ((othersKw >= terms.getTargetKw() && !restoresCondition)
+        BitSet others = solver.solveCalled(pledge -> expected.get(pledge.number - 1) && pledge.number != last.number);
+        // The condition of a pledge in the same call is no reason for it.
+        BitSet restored = solver.select(pledge ->
+                expected.get(pledge.number - 1) && !others.get(pledge.number - 1) && !called.contains(pledge));
+        boolean restoresCondition = round.blockVersion.includesVersion5() && solver.sumCalledKw(restored) > 0;
+        if ((solver.sumCalledKw(others) >= terms.getTargetKw() && !restoresCondition)
                 || (terms.getMaxKw() == 0
                         && streamUnconditionalStandby()
                                 .filter(pledge -> !round.blockVersion.includesVersion5() || canReplace(pledge, last))
