@@ -30,3 +30,16 @@ The promise check has lost its exception, and the history checker rejects a 409 
 **What stays.** The home still commits the pledge, as it does an accepted one that is abandoned, because no message reaches it. Its own plants get a warning. The pledge's `status` stays `REFUSED`, beside the disposition `ABANDONED`.
 
 **Tests.** `UnavailableHomeTest.reportsNoConflictForAPendingPledgeOfARetiredHome` replaces the expected failure. `RetirementTest.abandonsTheRoundOfALostHomeAndKeepsItsHoldsConsumed` checks the view.
+
+## A withdrawal got a 409 and was applied
+
+**Found by** a model that tested the fix above, on real processes. An owner retired a paused home while a withdrawal was pending. The waiting request and each repeat got 409 `INVALID_STATE`. The home resumed, and withdrew the pledge.
+
+**Cause.** The same stored refusal. A repeat also met the check for a closed round first.
+
+**Fix.** The same mechanism: a waiting request gets 503, and a repeat and `withdrawal_refusal` have 404 `NOT_FOUND`. A withdrawal that was never sent to the home keeps its 409, as does one that the home's outcome preceded. No stored state changes.
+
+**Test.** `UnavailableHomeTest.reportsNoConflictForAPendingWithdrawalAtARetiredHome` failed without the fix. **Cost.** One comparison for each withdrawal, not timed.
+
+**What the clients report**, for a pledge and a withdrawal, in this release and 0.4.0, on real processes. A `troth` command that spans the retirement exits with 75, as an unknown result.
+A Python call that spans it returns its last pending view, before its timeout. A new call of either gets the 404 as a refusal of that call alone, with the message that the home may have applied the request.

@@ -9,6 +9,6 @@ The history checker had the same exception for retired owners, and now has it on
 
 **Rejected without a run.** Cancelling the effect at the retirement. `CONDITION_LOST` would be false, because the acknowledged effect stands, and the audit tests that. A decline as `RETIRED` tells a participant of 0.4.0 that it was itself retired.
 
-**Cost** (argued). The round settles only after its window. The agent has the warning `CONDITION_AT_RISK` until then, and gets `EXPIRED`. Rounds of versions 1 to 3 keep the fault.
+**Cost** (argued). The round settles only after its window. The agent has the warning `CONDITION_AT_RISK` until then, and gets `EXPIRED`. Rounds of versions 1 to 3 keep the fault, which `RetiredOwnerSupportTest` shows.
 
 **Test.** `FaultPairSweepTest.withholdsADeferredEffectThatRestsOnARetiredOwnerUntilItExpires`, which asserted the violation before.
