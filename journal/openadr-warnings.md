@@ -29,4 +29,4 @@ Rejected by reasoning: a further signal, which a controller that does not know i
 
 ## Cost
 
-Argued, not measured: no further request to the organization, and one more distribution for each change of a warning. A controller that asks a person about every modification asks again, and one that [refuses it](openadr-refused-warning.md) is declined.
+Argued, not measured: no further request to the organization, and one more distribution for each change of a warning. A controller that asks a person about every modification asks again, so an active event is [no longer modified](openadr-refused-warning.md).

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Encodes an event as an {@code oadrEvent}. */
 final class EventXml {
-    private static final int MAX_COMMENTED_EFFECTS = 16;
+    static final int MAX_COMMENTED_EFFECTS = 16;
 
     /** The schema requires the supply's frequency and voltage, which Troth does not know. */
     private static final XmlElement KILOWATT_UNIT = POWER.createElement(

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,15 +122,31 @@ final class VenEndpoint {
     }
 
     private XmlElement poll(XmlElement request) {
-        return session.pollEvents()
-                .map(events -> OADR.createElement("oadrDistributeEvent").appendChildren(encodeEvents(events)))
-                .orElseGet(() -> createResponse(request, Reply.OK));
+        List<Event> events = session.pollEvents().orElse(null);
+        Reply reply = createWarningReply();
+        if (events == null) {
+            return createResponse(request, reply);
+        }
+        XmlElement distribution = reply.equals(Reply.OK)
+                ? OADR.createElement("oadrDistributeEvent")
+                : createReply("oadrDistributeEvent", request, reply);
+        return distribution.appendChildren(encodeEvents(events));
+    }
+
+    /** The description of a reply is the only text that reaches a VEN without a modification of an event. */
+    private Reply createWarningReply() {
+        return new Reply(
+                ResponseCode.OK,
+                Stream.concat(
+                                Stream.of(Reply.OK.description()),
+                                session.formatWarningUpdates().stream().limit(EventXml.MAX_COMMENTED_EFFECTS))
+                        .collect(Collectors.joining("; ")));
     }
 
     /** Ignores replyLimit, because the VEN would take each event beyond it as cancelled. */
     private XmlElement requestEvents(XmlElement request) {
-        return createReply("oadrDistributeEvent", request, Reply.OK)
-                .appendChildren(encodeEvents(session.distributeEvents()));
+        List<Event> events = session.distributeEvents();
+        return createReply("oadrDistributeEvent", request, createWarningReply()).appendChildren(encodeEvents(events));
     }
 
     private List<XmlElement> encodeEvents(List<Event> events) {

@@ -45,6 +45,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows one resource's effect feed through the API. Not thread-safe.
@@ -53,7 +55,9 @@ import org.jspecify.annotations.Nullable;
  * this process can produce an incomplete one. A failed read keeps its progress.
  */
 final class ClientEffectLog implements EffectLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientEffectLog.class);
     private static final int MAX_CONCURRENT_RESPONSES = 256;
+    private static final int EXPIRY_RULES_VERSION = 5;
     private static final int PAGE_SIZE = 1000;
     private static final int MAX_PLEDGE_PAGE_SIZE = 10_000;
 
@@ -69,6 +73,9 @@ final class ClientEffectLog implements EffectLog {
     private final Set<Change> history = new LinkedHashSet<>();
 
     private final Set<String> deferredIds = new HashSet<>();
+    private final Set<String> expirableIds = new HashSet<>();
+    /** Only a response removes an id, because a read can precede the timer of an expiry that was just requested. */
+    private final Set<String> expiredAcknowledgementIds = new HashSet<>();
     /** No event has one of these effects, so its decline changes no id. */
     private final Set<String> otherProductIds = new HashSet<>();
 
@@ -261,8 +268,37 @@ final class ClientEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean canExpireAcknowledgement(String effectId) {
+        return expirableIds.contains(effectId);
+    }
+
+    @Override
+    public boolean hasExpiredAcknowledgement(String effectId) {
+        return expiredAcknowledgementIds.contains(effectId);
+    }
+
+    @Override
+    public void expireAcknowledgement(String effectId) {
+        if (responsesById.get(effectId) != EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED
+                || hasExpiredAcknowledgement(effectId)) {
+            return;
+        }
+        Map<String, EffectResponse> logged = trySendResponse(RespondToEffectRequest.newBuilder()
+                .setEffectId(effectId)
+                .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                .setValidForMillis(1)
+                .build());
+        expiredAcknowledgementIds.add(effectId);
+        LOGGER.error(
+                "Expiring the acknowledgement of effect_id={}, because {}: accepted={}",
+                effectId,
+                ResponseReasons.UNCONFIRMED,
+                !logged.isEmpty());
+    }
+
+    @Override
     public void recordResponse(String effectId, EffectResponse response, String reason) {
-        if (responsesById.get(effectId) != response) {
+        if (responsesById.get(effectId) != response || (hasExpiredAcknowledgement(effectId) && !isDeclined(effectId))) {
             Pledge pledge = await(client.withoutReceiptVerification()
                     .respondToEffect(RespondToEffectRequest.newBuilder()
                             .setEffectId(effectId)
@@ -270,6 +306,7 @@ final class ClientEffectLog implements EffectLog {
                             .setReason(reason)
                             .build()));
             responsesById.put(effectId, pledge.getEffectResponse());
+            expiredAcknowledgementIds.remove(effectId);
         }
     }
 
@@ -363,6 +400,9 @@ final class ClientEffectLog implements EffectLog {
             CertifiedEffect certified = createCertifiedEffect(effect, round);
             effectsById.put(effect.getId(), certified);
             history.add(new Change(certified, false));
+            if (round.getRulesVersion() >= EXPIRY_RULES_VERSION) {
+                expirableIds.add(effect.getId());
+            }
             if (effect.getLate()
                     && TrothClient.isDecided(round)
                     && certified.decidedAt().isBefore(certified.start())) {
@@ -446,6 +486,9 @@ final class ClientEffectLog implements EffectLog {
                 checkProduct(id, pledge.getProduct());
             }
             responsesById.put(id, pledge.getEffectResponse());
+            if (pledge.getAcknowledgementExpired()) {
+                expiredAcknowledgementIds.add(id);
+            }
             effectsById.computeIfPresent(id, (_, effect) -> effect.withStandDown(pledge.getStandDownAtMillis()));
             if (declinesLostConditions
                     && pledge.getConditionLost()
@@ -508,6 +551,8 @@ final class ClientEffectLog implements EffectLog {
         effectsById.remove(effectId);
         responsesById.remove(effectId);
         deferredIds.remove(effectId);
+        expirableIds.remove(effectId);
+        expiredAcknowledgementIds.remove(effectId);
         otherProductIds.remove(effectId);
         withholdingCausesById.remove(effectId);
         unverifiedEffectsById.remove(effectId);

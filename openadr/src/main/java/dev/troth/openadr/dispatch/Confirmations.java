@@ -5,12 +5,14 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The effects that the VEN may not deliver, whatever response the log has. Their events are repeated under new numbers. An
- * answer removes the doubt, and an effect that is due without one is declined. Not thread-safe.
+ * answer removes the doubt. Without one, the acknowledgement expires, which warns and cancels nothing. The effect is declined
+ * instead if an optOut may have covered it, or if its round has no expiry. Not thread-safe.
  */
 final class Confirmations {
     static final int MAX_ATTEMPT_COUNT = 3;
@@ -36,6 +38,8 @@ final class Confirmations {
         }
     }
 
+    record DueEffects(List<CertifiedEffect> toDecline, List<CertifiedEffect> toExpire) {}
+
     private static final class Request {
         /** Has only the effect in doubt. */
         final Event version;
@@ -60,6 +64,15 @@ final class Confirmations {
                 answerDeadline = now.plus(cause.timeout);
             }
             return answerDeadline;
+        }
+
+        CertifiedEffect getEffect() {
+            return version.effects().getFirst();
+        }
+
+        /** An answer reverses an expiry, so it awaits no attempts. The organization applies none before the start. */
+        boolean isExpiryDue(Instant now) {
+            return !now.isBefore(startTimeout(now)) && !now.isBefore(version.getStart());
         }
 
         boolean isDue(Instant now) {
@@ -127,15 +140,23 @@ final class Confirmations {
                         event.id().equals(opt.eventId()) && event.modificationNumber() == opt.modificationNumber());
     }
 
-    /** Returns the effects to decline. It starts the timeout of each request that is new since the last call. */
-    List<CertifiedEffect> listDueEffects(Instant now) {
+    /** Starts the timeout of each request that is new since the last call. {@code canExpire} takes an effect id. */
+    DueEffects listDueEffects(Instant now, Predicate<String> canExpire) {
+        Predicate<Request> expires = request -> request.cause != Cause.OPT_OUT
+                && canExpire.test(request.getEffect().id());
         requestsByEffectId
                 .values()
-                .removeIf(request -> request.cause == Cause.MOVED_EFFECT
+                .removeIf(request -> (request.cause == Cause.MOVED_EFFECT || expires.test(request))
                         && !request.version.getEnd().isAfter(now));
+        return new DueEffects(
+                listEffects(expires.negate().and(request -> request.isDue(now))),
+                listEffects(expires.and(request -> request.isExpiryDue(now))));
+    }
+
+    private List<CertifiedEffect> listEffects(Predicate<Request> isIncluded) {
         return requestsByEffectId.values().stream()
-                .filter(request -> request.isDue(now))
-                .map(request -> request.version.effects().getFirst())
+                .filter(isIncluded)
+                .map(Request::getEffect)
                 .toList();
     }
 }

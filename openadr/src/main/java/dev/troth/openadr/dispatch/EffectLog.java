@@ -66,7 +66,15 @@ interface EffectLog {
     /** Returns {@code changes} in the order in which they were logged. */
     List<EffectSnapshot.Change> readLogOrder(List<EffectSnapshot.Change> changes);
 
-    /** Writes nothing if the last snapshot had this response already. */
+    /** Returns whether the effect's round has a rules version in which an expired acknowledgement warns. */
+    boolean canExpireAcknowledgement(String effectId);
+
+    /** Makes the effect unassured until its next acknowledgement. Writes nothing unless it has an unexpired one. */
+    void expireAcknowledgement(String effectId);
+
+    boolean hasExpiredAcknowledgement(String effectId);
+
+    /** Writes nothing if the last snapshot had this response already, unless it is an expired acknowledgement. */
     void recordResponse(String effectId, EffectResponse response, String reason);
 
     /**

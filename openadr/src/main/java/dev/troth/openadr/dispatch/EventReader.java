@@ -39,18 +39,21 @@ final class EventReader {
         return !isFirstRead;
     }
 
-    /** Makes the requests to the organization, and does not change {@link SentEvents}. */
+    /** Makes the requests to the organization, and changes no event of {@link SentEvents}. */
     LogRead readLog(Instant now) {
         EffectSnapshot snapshot = log.readSnapshot(now);
         Position position = sentEvents.getPosition();
+        Map<String, Opt> optIns = isFirstRead ? log.readOptIns() : Map.of();
+        optIns.values().forEach(optIn -> sentEvents.addInheritedId(optIn.eventId()));
+        Set<String> sentIds = sentEvents.getInheritedIds();
         // A replay omits withheld effects.
         List<Event> pastEvents = isFirstRead || withheldEffects.hasReleasedEffect(now)
-                ? PastEvents.listCancellations(log, snapshot, position, mayHaveLegacyIds, now)
+                ? PastEvents.listCancellations(log, snapshot, position, sentIds, mayHaveLegacyIds, now)
                 : null;
         if (isFirstRead) {
-            withheldEvents = PastEvents.deriveWithheldEvents(log, snapshot, position, mayHaveLegacyIds, now);
+            withheldEvents = PastEvents.deriveWithheldEvents(log, snapshot, position, sentIds, mayHaveLegacyIds, now);
         }
-        return new LogRead(snapshot, now, pastEvents, isFirstRead ? log.readOptIns() : Map.of());
+        return new LogRead(snapshot, now, pastEvents, optIns);
     }
 
     CurrentEvents applyRead(LogRead read, Instant now) {
@@ -99,8 +102,8 @@ final class EventReader {
 
     /** Marks the events that a process which could send every effect would have changed or cancelled. */
     private void markEventsOfCompleteConfiguration(Collection<Event> currentEvents, Instant now) {
-        Map<String, Event> completeEvents =
-                Event.indexById(EventSchedule.computeEvents(log.getReplaySnapshot(Instant.MAX), now));
+        Map<String, Event> completeEvents = Event.indexById(EventSchedule.computeEvents(
+                log.getReplaySnapshot(Instant.MAX), sentEvents.getInheritedIds(), now, now));
         for (Event event : currentEvents) {
             Event complete = completeEvents.get(event.id());
             if (complete == null) {
@@ -119,7 +122,9 @@ final class EventReader {
             return Set.of();
         }
         Set<String> ids = new HashSet<>(currentIds);
-        Stream.concat(EventSchedule.computeEvents(withAllDeclines, now).stream(), sentEvents.streamEvents())
+        Stream.concat(
+                        EventSchedule.computeEvents(withAllDeclines, sentEvents.getInheritedIds(), now, now).stream(),
+                        sentEvents.streamEvents())
                 .filter(event -> !event.cancelled())
                 .forEach(event -> ids.remove(event.id()));
         return ids;

@@ -42,16 +42,18 @@ final class PastEvents {
 
     private final EffectLog log;
     private final Position position;
+    private final Set<String> sentIds;
     private final Instant now;
     private final boolean includesLegacyIds;
     private final Set<String> possiblyWithheldIds;
     /** One effect is enough to say how long a cancellation matters, and keeps the size of the list linear. */
     private final Map<String, CertifiedEffect> lastEffectsByEventId = new LinkedHashMap<>();
 
-    private PastEvents(EffectLog log, Position position, boolean includesLegacyIds, Instant now) {
+    private PastEvents(EffectLog log, Position position, Set<String> sentIds, boolean includesLegacyIds, Instant now) {
         this.includesLegacyIds = includesLegacyIds;
         this.log = log;
         this.position = position;
+        this.sentIds = sentIds;
         this.now = now;
         this.possiblyWithheldIds = log.listPossiblyWithheldIds();
     }
@@ -63,8 +65,13 @@ final class PastEvents {
      * @param includesLegacyIds whether a release before 0.3.0, whose ids have no generation, may have sent an event
      */
     static List<Event> listCancellations(
-            EffectLog log, EffectSnapshot snapshot, Position position, boolean includesLegacyIds, Instant now) {
-        var replay = new PastEvents(log, position, includesLegacyIds, now);
+            EffectLog log,
+            EffectSnapshot snapshot,
+            Position position,
+            Set<String> sentIds,
+            boolean includesLegacyIds,
+            Instant now) {
+        var replay = new PastEvents(log, position, sentIds, includesLegacyIds, now);
         replay.readEarlierSnapshots(snapshot).forEach(replay::replayHistory);
         Stream.of(snapshot, log.getReplaySnapshot(now)).distinct().forEach(replay::replayHistory);
         return replay.createCancellations();
@@ -75,7 +82,12 @@ final class PastEvents {
      * with the others if its federation file differed, or instead of them if its product did.
      */
     static WithheldEvents deriveWithheldEvents(
-            EffectLog log, EffectSnapshot snapshot, Position position, boolean includesLegacyIds, Instant now) {
+            EffectLog log,
+            EffectSnapshot snapshot,
+            Position position,
+            Set<String> sentIds,
+            boolean includesLegacyIds,
+            Instant now) {
         EffectSnapshot complete = log.getReplaySnapshot(Instant.MAX);
         Set<CertifiedEffect> sendableEffects = Set.copyOf(snapshot.listEffects());
         NavigableMap<Instant, List<Change>> groupsByStart = createOverlapGroups(complete.listEffects());
@@ -86,9 +98,9 @@ final class PastEvents {
         if (affectedStarts.isEmpty()) {
             return new WithheldEvents(List.of(), List.of());
         }
-        var replay = new PastEvents(log, position, includesLegacyIds, now);
+        var replay = new PastEvents(log, position, sentIds, includesLegacyIds, now);
         replay.replayHistory(complete, effect -> affectedStarts.contains(groupsByStart.floorKey(effect.start())));
-        var withheldReplay = new PastEvents(log, position, includesLegacyIds, now);
+        var withheldReplay = new PastEvents(log, position, sentIds, includesLegacyIds, now);
         withheldReplay.replayHistory(complete, effect -> !sendableEffects.contains(effect));
         return new WithheldEvents(replay.createCancellations(), withheldReplay.createCancellations());
     }
@@ -264,7 +276,10 @@ final class PastEvents {
     private void addChainEvents(EffectSnapshot snapshot, List<Change> group) {
         var known = new EffectSnapshot(
                 group, snapshot.lastExpiredEnd(), position.unorderedDeclinedIds(), snapshot.deferredIds());
-        for (Event chainEvent : EventSchedule.listChainEvents(known, known.listOrderedDeclinedIds(), now)) {
+        List<Event> chainEvents = new ArrayList<>(EventSchedule.listChainEvents(known, sentIds::contains, now));
+        // Releases up to 0.4.0 sent every id that an extension over a decline gives.
+        chainEvents.addAll(EventSchedule.listChainEvents(known, _ -> true, now));
+        for (Event chainEvent : chainEvents) {
             addEventIds(
                     IntStream.rangeClosed(
                                     EventSchedule.computeGeneration(chainEvent, known),

@@ -36,7 +36,7 @@ final class RetainedEventIds {
         Set<CertifiedEffect> newDeclines = Sets.difference(declines, previousDeclines);
         List<Event> events = new ArrayList<>();
         Set<String> nextPostponedIds = new HashSet<>();
-        for (Event event : EventSchedule.computeEvents(snapshot, now, Instant.MIN)) {
+        for (Event event : EventSchedule.computeEvents(snapshot, sentEvents.getInheritedIds(), now, Instant.MIN)) {
             String previousId = previousIdsByEffects.getOrDefault(event.effects(), event.id());
             boolean isRetained = !previousId.equals(event.id())
                     && event.hasContentOf(sentEvents.findEvent(previousId))

@@ -6,6 +6,7 @@ import dev.troth.openadr.dispatch.EffectSnapshot.Position;
 import dev.troth.proto.WarningReason;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,8 +33,11 @@ final class SentEvents {
     private final Set<String> unansweredIds;
     /** The acknowledged effects that moved from a cancelled event to one that the VEN has not answered since. */
     private final Set<String> movedEffectIds;
-    /** The warnings of the last distribution, by effect id. */
+    /** The warnings that the comments of the last distribution have, by effect id. */
     private final Map<String, WarningReason> sentWarnings;
+
+    /** The ids of generation 0 that an earlier process is known to have sent as uncancelled events. */
+    private final Set<String> inheritedIds = new HashSet<>();
 
     /** Excludes the cancellations that the VEN has answered. */
     private Map<String, Event> eventsById;
@@ -59,6 +63,17 @@ final class SentEvents {
         this.sentFormat = stored.format();
         this.maxEventCount = eventsById.size();
         stored.restoredIds().forEach(this::markReused);
+        stored.events().stream()
+                .filter(event -> !event.cancelled() && !derivedIds.contains(event.id()))
+                .forEach(event -> addInheritedId(event.id()));
+    }
+
+    void addInheritedId(String eventId) {
+        inheritedIds.add(EventSchedule.removeGeneration(eventId));
+    }
+
+    Set<String> getInheritedIds() {
+        return Collections.unmodifiableSet(inheritedIds);
     }
 
     DistributionFile.Contents toFileContents(
@@ -222,10 +237,19 @@ final class SentEvents {
                         sent.id().equals(effect.id()) && sent.deliveryEnd().equals(effect.deliveryEnd()));
     }
 
-    /** Returns whether the last distribution lacked a warning of {@code event}, or its clearance. */
-    boolean hasUnsentWarning(Event event) {
-        return event.effects().stream()
-                .anyMatch(effect -> log.findWarning(effect.id()) != sentWarnings.get(effect.id()));
+    @Nullable
+    WarningReason findSentWarning(String effectId) {
+        return sentWarnings.get(effectId);
+    }
+
+    /**
+     * Returns whether {@code event} needs a new number for a warning or its clearance. Some VENs opt out of every
+     * modification of an active event, so none is made that could arrive after the start.
+     */
+    boolean needsWarningModification(Event event, Instant now) {
+        return now.plus(VenSession.RESEND_INTERVAL).isBefore(event.getStart())
+                && event.effects().stream()
+                        .anyMatch(effect -> log.findWarning(effect.id()) != sentWarnings.get(effect.id()));
     }
 
     void removeCancellation(String eventId) {
@@ -269,9 +293,9 @@ final class SentEvents {
         if (currentEvents.values().stream().anyMatch(event -> !event.hasContentOf(eventsById.get(event.id())))) {
             eventsReadAt = now;
         }
+        recordSentWarnings(distribution);
         derivedIds.clear();
         unansweredIds.retainAll(currentEvents.keySet());
-        recordSentWarnings(currentEvents);
         eventsById = Event.indexById(distribution);
         position = current.position();
         sentFormat = format;
@@ -289,14 +313,15 @@ final class SentEvents {
         movedEffectIds.retainAll(collectEffectIds(currentEvents));
     }
 
-    private void recordSentWarnings(Map<String, Event> currentEvents) {
-        sentWarnings.clear();
-        for (String effectId : collectEffectIds(currentEvents)) {
-            WarningReason reason = log.findWarning(effectId);
-            if (reason != null) {
-                sentWarnings.put(effectId, reason);
-            }
-        }
+    /** The comment of an event changes only together with its number. */
+    private void recordSentWarnings(List<Event> distribution) {
+        List<Event> events =
+                distribution.stream().filter(event -> !event.cancelled()).toList();
+        sentWarnings.keySet().retainAll(collectEffectIds(Event.indexById(events)));
+        events.stream()
+                .filter(event -> !event.equals(eventsById.get(event.id())))
+                .flatMap(event -> event.effects().stream())
+                .forEach(effect -> sentWarnings.compute(effect.id(), (id, _) -> log.findWarning(id)));
     }
 
     private static Set<String> collectEffectIds(Map<String, Event> events) {
@@ -318,13 +343,14 @@ final class SentEvents {
             unansweredIds.add(derived.id());
             return numbers.raiseStaleNumber(derived, sent, now);
         }
-        if (hasUnsentWarning(sent)) {
+        if (needsWarningModification(sent, now)) {
             // A VEN ignores a changed vtnComment under a number that it already has.
             return numbers.raiseRepeatNumber(sent, now);
         }
         boolean isAnswered = !unansweredIds.contains(sent.id())
                 && sent.effects().stream()
-                        .allMatch(effect -> !effect.end().isAfter(now) || log.isAnswered(effect.id()));
+                        .allMatch(effect -> !effect.end().isAfter(now)
+                                || (log.isAnswered(effect.id()) && !log.hasExpiredAcknowledgement(effect.id())));
         return numbers.numberRepeat(sent, isAnswered && !confirmations.containsEffectOf(sent), now);
     }
 

@@ -1,10 +1,12 @@
 package dev.troth.openadr.dispatch;
 
+import com.google.common.collect.Maps;
 import dev.troth.client.TrothClient;
 import dev.troth.openadr.dispatch.Confirmations.Cause;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -157,19 +160,35 @@ public final class VenSession {
         List<Event> events = sentEvents.listUnendedEvents(now);
         return events.size() == currentEvents.size()
                 && events.stream()
-                        .allMatch(sent ->
-                                sent.hasContentOf(currentEvents.get(sent.id())) && !sentEvents.hasUnsentWarning(sent));
+                        .allMatch(sent -> sent.hasContentOf(currentEvents.get(sent.id()))
+                                && !sentEvents.needsWarningModification(sent, now));
     }
 
-    /** Returns the text of each warning that applies to {@code event}, which is from the last distribution. */
-    public List<String> formatWarnings(Event event) {
+    /** Returns the text of each warning in the comment of {@code event}, which is from the last distribution. */
+    public synchronized List<String> formatWarnings(Event event) {
         if (event.cancelled()) {
             return List.of();
         }
         return event.effects().stream()
-                .flatMap(effect -> Stream.ofNullable(log.findWarning(effect.id()))
-                        .map(reason -> "warning=" + EffectWarnings.formatReason(reason) + " effect=" + effect.id()))
+                .flatMap(effect -> Stream.ofNullable(sentEvents.findSentWarning(effect.id()))
+                        .map(reason -> formatWarning(effect, reason)))
                 .toList();
+    }
+
+    /** Returns the text of each warning or clearance that the comments of the last distribution lack. */
+    public synchronized List<String> formatWarningUpdates() {
+        return sentEvents.listUnendedEvents(now).stream()
+                .filter(event -> !event.cancelled())
+                .flatMap(event -> event.withoutEndedEffects(now).effects().stream())
+                .filter(effect -> log.findWarning(effect.id()) != sentEvents.findSentWarning(effect.id()))
+                .map(effect -> formatWarning(
+                        effect,
+                        Objects.requireNonNullElse(log.findWarning(effect.id()), WarningReason.WARNING_REASON_CLEARED)))
+                .toList();
+    }
+
+    private static String formatWarning(CertifiedEffect effect, WarningReason reason) {
+        return "warning=" + EffectWarnings.formatReason(reason) + " effect=" + effect.id();
     }
 
     /** Makes the next poll return all events, for a VEN that may have lost them. */
@@ -213,7 +232,7 @@ public final class VenSession {
      */
     public Reply recordOpts(ReceivedOpts received) {
         Map<String, Event> currentEvents = readCurrentEvents().eventsById();
-        sendIndependentResponses(received);
+        sendIndependentResponses(received, currentEvents);
         Reply firstRefusal = Reply.OK;
         for (Opt opt : received.opts()) {
             Reply reply = recordOpt(opt, findAnsweredEvent(received, opt), currentEvents);
@@ -224,11 +243,13 @@ public final class VenSession {
     }
 
     /** Logged one by one, a month's answers would outlast the request. Answers that share an effect keep their order. */
-    private void sendIndependentResponses(ReceivedOpts received) {
+    private void sendIndependentResponses(ReceivedOpts received, Map<String, Event> currentEvents) {
         Map<String, RespondToEffectRequest> requestsById = new LinkedHashMap<>();
         for (Opt opt : received.opts()) {
             Event event = findAnsweredEvent(received, opt).orElse(null);
-            if (event == null || isAmbiguous(opt, event, /* isMatched= */ true)) {
+            if (event == null
+                    || isAmbiguous(opt, event, /* isMatched= */ true)
+                    || acceptsLostEffect(opt, event, currentEvents)) {
                 return;
             }
             if (event.cancelled()) {
@@ -261,7 +282,7 @@ public final class VenSession {
             return new Reply(
                     ResponseCode.INVALID_ID, "eventID=" + InputErrors.quote(opt.eventId()) + " is not current");
         }
-        if (isAmbiguous(opt, event, sent.isPresent())) {
+        if (isAmbiguous(opt, event, sent.isPresent()) || acceptsLostEffect(opt, event, currentEvents)) {
             scheduleResend();
             return new Reply(
                     ResponseCode.OUT_OF_SEQUENCE,
@@ -283,6 +304,22 @@ public final class VenSession {
 
     private synchronized boolean isAmbiguous(Opt opt, Event event, boolean isMatched) {
         return confirmations.containsOptOut(opt) || (!isMatched && !resolver.denotesEvent(opt, event, now));
+    }
+
+    /** After a site recovery, an effect's id can return with another power or window, which the VEN has not accepted. */
+    private static boolean acceptsLostEffect(Opt opt, Event event, Map<String, Event> currentEvents) {
+        if (!opt.optIn() || event.cancelled() || event.hasContentOf(currentEvents.get(event.id()))) {
+            return false;
+        }
+        Map<String, CertifiedEffect> sentById = Maps.uniqueIndex(event.effects(), CertifiedEffect::id);
+        return currentEvents.values().stream()
+                .flatMap(current -> current.effects().stream())
+                .anyMatch(effect -> {
+                    CertifiedEffect sent = sentById.getOrDefault(effect.id(), effect);
+                    return sent.kw() != effect.kw()
+                            || !sent.start().equals(effect.start())
+                            || !sent.end().equals(effect.end());
+                });
     }
 
     private Reply logOpt(Opt opt, List<CertifiedEffect> effects) {
@@ -373,7 +410,7 @@ public final class VenSession {
         }
     }
 
-    /** Logs the stored optOuts, and declines the effects that the VEN has not confirmed in time. */
+    /** Logs the stored optOuts, and declines or expires the effects that the VEN has not confirmed in time. */
     private void logDueDeclines() {
         for (var optOut = findPendingOptOut(); optOut != null; optOut = findPendingOptOut()) {
             Event event = optOut.getKey();
@@ -387,22 +424,23 @@ public final class VenSession {
                 pendingOptOuts.remove(event);
             }
         }
-        List<CertifiedEffect> unconfirmed;
+        Confirmations.DueEffects due;
         synchronized (this) {
-            unconfirmed = confirmations.listDueEffects(now);
+            due = confirmations.listDueEffects(now, log::canExpireAcknowledgement);
         }
-        declineEffects(unconfirmed, ResponseReasons.UNCONFIRMED);
+        declineEffects(due.toDecline(), ResponseReasons.UNCONFIRMED);
         synchronized (this) {
-            confirmations.removeEffects(unconfirmed);
+            confirmations.removeEffects(due.toDecline());
             storeState();
         }
+        due.toExpire().forEach(effect -> log.expireAcknowledgement(effect.id()));
     }
 
     /** Returns whether an unmatched optOut has become a pending one. */
     private synchronized boolean matchOptOuts(EffectSnapshot snapshot, Map<String, Opt> optIns) {
         var evidence = new VersionResolver.Evidence(
                 log.getReplaySnapshot(Instant.MAX).listEffects(),
-                Event.indexById(EventSchedule.computeEvents(snapshot, now, Instant.MIN)),
+                Event.indexById(EventSchedule.computeEvents(snapshot, sentEvents.getInheritedIds(), now, Instant.MIN)),
                 optIns,
                 now);
         Map<Event, Supplier<Instant>> matches = unmatchedOptOuts.matchEvents(

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiException;
 import java.io.IOException;
@@ -15,7 +17,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of an event that the VEN has accepted. Its effect {@code a} has the minutes from 60 to 120. */
 class EventUpdateTest {
-    private final InMemoryEffectLog log = new InMemoryEffectLog();
+    private InMemoryEffectLog log = new InMemoryEffectLog();
     private Path stateDirectory;
     private VenSession session;
 
@@ -206,6 +207,7 @@ class EventUpdateTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void declinesAMovedEffectAtItsStartUnlessTheReplacementIsAnswered(boolean isAnswered) {
+        log.supportsExpiry = false;
         Event replacement = replaceEvent();
         if (isAnswered) {
             answerEvent(replacement, true);
@@ -243,41 +245,85 @@ class EventUpdateTest {
         assertThat(log.isDeclined("a")).isFalse();
     }
 
-    /** The VEN refuses every modification of an active event. Expected: {@code a} stays acknowledged. */
-    @Test
-    @Tag("known-issue")
-    void declinesAnEffectInDeliveryIfTheVenRefusesAWarningsModification() {
-        log.time = toInstant(70);
+    @ParameterizedTest
+    @ValueSource(ints = {-10, 600})
+    void reportsAWarningWithoutModifyingAnActiveEvent(int secondsAfterStart) {
+        log.time = toInstant(60).plusSeconds(secondsAfterStart);
         Event accepted = pollCurrentEvent();
+
+        log.addWarning("a", WarningReason.WARNING_REASON_TARGET_AT_RISK);
+
+        assertThat(session.pollEvents()).isEmpty();
+        assertThat(session.formatWarningUpdates()).containsExactly("warning=TARGET_AT_RISK effect=a");
+        session = createSession();
+        assertThat(pollCurrentEvent()).isEqualTo(accepted);
+        assertThat(session.formatWarnings(accepted)).isEmpty();
+        assertThat(session.formatWarningUpdates()).containsExactly("warning=TARGET_AT_RISK effect=a");
+    }
+
+    @Test
+    void reportsAClearanceUntilTheNextModificationOfAnActiveEvent() {
         log.addWarning("a", WarningReason.WARNING_REASON_TARGET_AT_RISK);
         Event warned = pollCurrentEvent();
+        assertThat(session.formatWarningUpdates()).isEmpty();
+        log.time = toInstant(70);
 
-        answerEvent(warned, /* optIn= */ warned.equals(accepted));
+        log.addWarning("a", WarningReason.WARNING_REASON_CLEARED);
 
-        assertThat(log.isDeclined("a")).isTrue();
+        assertThat(pollCurrentEvent()).isEqualTo(warned);
+        assertThat(session.formatWarnings(warned)).containsExactly("warning=TARGET_AT_RISK effect=a");
+        assertThat(session.formatWarningUpdates()).containsExactly("warning=CLEARED effect=a");
+        log.addEffect("b", 10, 90, 150);
+        assertThat(session.formatWarnings(pollCurrentEvent())).isEmpty();
+        assertThat(session.formatWarningUpdates()).isEmpty();
     }
 
-    /** Expected: the next modification of {@code a}, which never had the declined effect. */
-    @Test
-    @Tag("known-issue")
-    void replacesARunningEventThatIsExtendedOverAnEarlierDecline() {
-        log.addEffect("declined", 5, 135, 180);
-        log.declineEffect("declined");
-        log.time = toInstant(70);
-        assertThat(pollCurrentEvent().id()).isEqualTo("a");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void modifiesARunningEventThatIsExtendedOverAnEarlierDecline(boolean isFileLost) throws IOException {
+        extendOverDecline();
 
-        log.addEffect("b", 10, 90, 150);
         List<Event> events = session.distributeEvents();
 
-        assertThat(events).extracting(Event::cancelled).containsExactly(true, false);
-        assertThat(events.getFirst().id()).isEqualTo("a");
-        assertThat(events.getLast().id()).startsWith("a~");
+        assertThat(events)
+                .extracting(Event::id, Event::modificationNumber, Event::cancelled)
+                .containsExactly(tuple("a", 1L, false));
+        answerEvent(events.getFirst(), true);
+        if (isFileLost) {
+            Files.delete(stateDirectory.resolve("pump.json"));
+        }
+        session = createSession();
+        assertThat(pollCurrentEvent().id()).isEqualTo("a");
     }
 
-    /** The VEN delivers both effects, and stops answering. Expected: {@code b} stays acknowledged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheIdThatRelease040GaveAnExtensionOverADecline(boolean isFileLost) throws IOException {
+        extendOverDecline();
+        // That release hashed the id of every overlapped decline.
+        String releasedId = "a~"
+                + Hashes.toHex(
+                        Hashes.sha256(ByteString.copyFromUtf8("declined")).substring(0, 8));
+        Path file = stateDirectory.resolve("pump.json");
+        if (isFileLost) {
+            Files.delete(file);
+            log.recordResponse(
+                    "b", EFFECT_RESPONSE_ACKNOWLEDGED, ResponseReasons.formatOpt(new Opt(releasedId, 0, true)));
+        } else {
+            Files.writeString(file, Files.readString(file).replaceFirst("\"a\"", '"' + releasedId + '"'));
+        }
+        session = createSession();
+        assertThat(pollCurrentEvent().id()).isEqualTo(releasedId);
+
+        log.addEffect("declined-later", 5, 200, 260);
+        log.declineEffect("declined-later");
+        log.addEffect("c", 10, 140, 220);
+
+        assertThat(pollCurrentEvent().id()).isEqualTo(releasedId);
+    }
+
     @Test
-    @Tag("known-issue")
-    void declinesAnEffectInDeliveryIfTheVenDoesNotAnswerAgain() throws IOException {
+    void expiresTheAcknowledgementOfAnEffectInDoubtUntilTheVenAnswers() throws IOException {
         log.addEffect("b", 10, 90, 150);
         Event extended = pollCurrentEvent();
         // Another client logs the acknowledgement, so its reason names no version of the event.
@@ -286,10 +332,70 @@ class EventUpdateTest {
         log.time = toInstant(130);
         session = createSession();
         assertThat(pollCurrentEvent().effects()).isEqualTo(extended.effects());
+        assertThat(log.expiredAcknowledgementIds).isEmpty();
 
-        pollUntil(toInstant(132));
+        pollUntil(toInstant(140));
 
-        assertThat(log.isDeclined("b")).isTrue();
+        assertThat(log.isDeclined("b")).isFalse();
+        assertThat(log.expiredAcknowledgementIds).containsExactly("b");
+        answerEvent(pollCurrentEvent(), true);
+        pollUntil(toInstant(160));
+        assertThat(log.isDeclined("b")).isFalse();
+        assertThat(log.expiredAcknowledgementIds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiresTheAcknowledgementOfAMovedEffectAtItsStart(boolean isVenOffline) {
+        replaceEvent();
+        pollUntil(toInstant(isVenOffline ? 11 : 59));
+        assertThat(log.expiredAcknowledgementIds).isEmpty();
+
+        log.time = toInstant(60);
+        for (int count = 0; count < VenSession.MAX_IDLE_CALL_COUNT; count++) {
+            session.completePendingWork();
+        }
+
+        assertThat(log.expiredAcknowledgementIds).containsExactly("a");
+        pollUntil(toInstant(130));
+        assertThat(log.isDeclined("a")).isFalse();
+    }
+
+    @Test
+    void repeatsAnEventWithAnExpiredAcknowledgementAfterARestart() {
+        log.expireAcknowledgement("a");
+        session = createSession();
+
+        pollUntil(toInstant(11));
+
+        assertThat(pollCurrentEvent().modificationNumber()).isPositive();
+    }
+
+    @Test
+    void acknowledgesAnEffectOfARecoveredSiteOnlyWithItsNewPower() {
+        Event lost = session.distributeEvents().getFirst();
+        log = new InMemoryEffectLog();
+        log.time = toInstant(20);
+        log.addEffect("a", 400, 60, 120);
+        session = createSession();
+
+        Reply reply = session.recordOpts(session.receiveOpts(List.of(new Opt("a", lost.modificationNumber(), true))));
+
+        assertThat(reply.code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        assertThat(log.responses).isEmpty();
+        Event current = pollCurrentEvent();
+        assertThat(current.modificationNumber()).isGreaterThan(lost.modificationNumber());
+        assertThat(current.computeIntervals()).extracting(Event.Interval::kw).containsExactly(400L);
+        answerEvent(current, true);
+        assertThat(log.responses).containsEntry("a", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    private void extendOverDecline() {
+        log.addEffect("declined", 5, 135, 180);
+        log.declineEffect("declined");
+        log.time = toInstant(70);
+        assertThat(pollCurrentEvent().id()).isEqualTo("a");
+        log.addEffect("b", 10, 90, 150);
     }
 
     private void acceptLaterEffect() {

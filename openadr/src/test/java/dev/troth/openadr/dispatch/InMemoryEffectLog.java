@@ -34,6 +34,8 @@ final class InMemoryEffectLog implements EffectLog {
     Instant time = Instant.EPOCH;
     Duration readDuration = Duration.ZERO;
     Runnable readListener = () -> {};
+    final Set<String> expiredAcknowledgementIds = new HashSet<>();
+    boolean supportsExpiry = true;
     boolean available = true;
     private final Set<Change> history = new LinkedHashSet<>();
     private final Set<String> unorderedDeclinedIds = new HashSet<>();
@@ -197,10 +199,28 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean canExpireAcknowledgement(String effectId) {
+        return supportsExpiry;
+    }
+
+    @Override
+    public void expireAcknowledgement(String effectId) {
+        if (isAnswered(effectId) && !isDeclined(effectId)) {
+            expiredAcknowledgementIds.add(effectId);
+        }
+    }
+
+    @Override
+    public boolean hasExpiredAcknowledgement(String effectId) {
+        return expiredAcknowledgementIds.contains(effectId);
+    }
+
+    @Override
     public void recordResponse(String effectId, EffectResponse response, String reason) {
         if (isDeclined(effectId) && response != EFFECT_RESPONSE_DECLINED) {
             throw ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_STATE, effectId + " was declined");
         }
+        expiredAcknowledgementIds.remove(effectId);
         if (responses.put(effectId, response) != response) {
             reasonsById.put(effectId, reason);
         }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -579,7 +580,13 @@ class VenSessionTest {
         Set<String> sentDeclinedIds = new HashSet<>(declinedIds);
         sentDeclinedIds.removeAll(Set.of(unreadIds));
         log.time = toInstant(80);
-        Event legacy = EventSchedule.listChainEvents(log.readSnapshot(NOW), sentDeclinedIds, NOW)
+        List<EffectSnapshot.Change> known =
+                new ArrayList<>(log.readSnapshot(NOW).history());
+        log.effects.stream()
+                .filter(effect -> sentDeclinedIds.contains(effect.id()))
+                .forEach(effect -> known.add(new EffectSnapshot.Change(effect, true)));
+        Event legacy = EventSchedule.listChainEvents(
+                        new EffectSnapshot(known, Instant.EPOCH, Set.of(), Set.of()), _ -> true, NOW)
                 .getFirst();
         Map<String, Event> heldEvents = new HashMap<>(Map.of(legacy.id(), legacy));
         Files.delete(stateDirectory.resolve("pump.json"));
@@ -670,6 +677,7 @@ class VenSessionTest {
 
     @Test
     void declinesARestoredEventThatTheVenIgnoresOnceItIsDue() {
+        log.supportsExpiry = false;
         recordOpt(session, "a", 0, true);
         var _ = createSessionWithEffect("mill").distributeEvents();
         session = createSession();
@@ -753,6 +761,7 @@ class VenSessionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void raisesTheNumberOfAnEndedEventThatIsExtendedAndDeclinesItWithoutAnAnswer(boolean isAnswered) {
+        log.supportsExpiry = false;
         long lastNumber = advanceTime(VenSession.RESEND_INTERVAL)
                 .distributeEvents()
                 .getFirst()
@@ -868,6 +877,7 @@ class VenSessionTest {
 
     @Test
     void declinesAnIgnoredExtensionThatAnotherClientHasAcknowledged() {
+        log.supportsExpiry = false;
         recordOpt(session, "a", 0, true);
         log.addEffect("b", 5, 110, 180);
         log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
@@ -1204,6 +1214,7 @@ class VenSessionTest {
 
     @Test
     void declinesAnIgnoredEventThatWasCancelledWhileItsEffectWasWithheld() throws IOException {
+        log.supportsExpiry = false;
         Map<String, Event> heldEvents = withholdFirstEffectWithoutFile();
         log.time = toInstant(30);
         applyDistribution(heldEvents);
@@ -1313,6 +1324,7 @@ class VenSessionTest {
 
     @Test
     void declinesAnIgnoredIdThatAProcessWithEveryHomeCancelledAfterFileIsLost() throws IOException {
+        log.supportsExpiry = false;
         var _ = cancelEventAndRestoreBothFiles();
         restartWithoutFile();
 
@@ -1323,6 +1335,7 @@ class VenSessionTest {
     /** The VEN ignores id b after its cancellation. */
     @Test
     void declinesAnIgnoredIdIfOldStateAndFederationFilesAreRestored() throws IOException {
+        log.supportsExpiry = false;
         var _ = cancelEventAndRestoreBothFiles();
         var _ = exhaustAttempts();
 
