@@ -11,4 +11,10 @@ A decision that another fault delays still shortens the lead. I did not bound th
 
 **Test.** `StandDownTest.refusesAnAcknowledgementDeadlineThatEndsTooLateForAStandDown`.
 
+**The check counted from the deadline.** A model that checked histories found that the timeout runs from the decision. With a margin of 200 ms, a late shared pledge delayed the decision by 0.6 s, and 6 of 6 rounds were half-executed.
+The check now counts from the end of `grace`, or from `decide_by` if that is earlier. The test has both. The promise check's longest lead grew from 42 to 43 s, because the home refuses the former.
+
+A round that parks, or probes its owners after its grace, still decides later. Only `decide_by` bounds that. Aborting it without one would break the promise that a round expires only at `decide_by` or its window's end.
+Requiring `decide_by` would refuse every such round of 0.4.0's programs. Neither was built.
+
 **Cost.** A program that sends such terms gets `INVALID_ARGUMENT`, and must shorten `acknowledge_within` or start later.

@@ -17,7 +17,7 @@ CAPACITY_KW_PER_ROUND_RATE = 400
 MAX_PRICE_PER_MWH = 100
 # The window starts this long after the deadline. An automatic stand-down needs over 30 s.
 SHORT_LEADS_SECONDS = [6, 12, 12, 20]
-LONG_LEAD_SECONDS = 42
+LONG_LEAD_SECONDS = 43
 WINDOW_SECONDS = 20
 OPTION_SETS = [
     (),

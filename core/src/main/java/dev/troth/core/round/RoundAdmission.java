@@ -102,7 +102,11 @@ public final class RoundAdmission {
                     "audience needs rules version 4, which has the warnings; start, upgrade or leave out "
                             + ViewText.truncate(String.join(", ", outdatedIds)));
         }
-        long earliestStartMillis = terms.getDeadlineMillis()
+        // The timeout runs from the decision, for which the home may use all of its grace.
+        long decisionMillis = Math.min(
+                terms.getDeadlineMillis() + terms.getGraceMillis(),
+                terms.getDecideByMillis() == 0 ? Long.MAX_VALUE : terms.getDecideByMillis());
+        long earliestStartMillis = decisionMillis
                 + terms.getAcknowledgeWithinMillis()
                 + Limits.DELIVERY_MARGIN_MILLIS
                 + Limits.STAND_DOWN_LEAD_MILLIS;
@@ -113,7 +117,8 @@ public final class RoundAdmission {
             return Refusals.refuse(
                     ERROR_CODE_INVALID_ARGUMENT,
                     "acknowledge_within=" + Duration.ofMillis(terms.getAcknowledgeWithinMillis())
-                            + " ends too late for required_kw to stand the round down; shorten it, or set window.start after "
+                            + " ends too late for required_kw to stand the round down, if the decision takes grace="
+                            + Duration.ofMillis(terms.getGraceMillis()) + "; shorten either, or set window.start after "
                             + Instant.ofEpochMilli(earliestStartMillis));
         }
         long minSpanMillis = Limits.MIN_CLOSING_MILLIS + Limits.DELIVERY_MARGIN_MILLIS;

@@ -205,13 +205,17 @@ class StandDownTest extends ContingencyScenario {
     void refusesAnAcknowledgementDeadlineThatEndsTooLateForAStandDown() {
         RoundTerms.Builder terms = createRoundTerms(800)
                 .setRequiredKw(800)
+                .setGraceMillis(3_000)
                 .setWindow(Window.newBuilder().setStartMillis(DEADLINE + 45_000).setEndMillis(DEADLINE + 200_000));
 
         ApiError refusal = getRefusal(
-                federation.execute("home", OPERATOR, createOpen(ROUND, terms.setAcknowledgeWithinMillis(10_000))));
+                federation.execute("home", OPERATOR, createOpen(ROUND, terms.setAcknowledgeWithinMillis(7_000))));
 
-        assertThat(refusal.getMessage()).startsWith("acknowledge_within=PT10S ends too late for required_kw");
-        openRound(ROUND, terms.setAcknowledgeWithinMillis(9_000));
+        assertThat(refusal.getMessage()).startsWith("acknowledge_within=PT7S ends too late for required_kw");
+        assertThat(refusal.getMessage()).contains("grace=PT3S");
+        openRound(ROUND, terms.setAcknowledgeWithinMillis(6_999));
+        // No decision follows decide_by, so a longer grace delays none.
+        openRound("home:bounded", terms.setGraceMillis(60_000).setDecideByMillis(DEADLINE + 3_000));
     }
 
     @Test
