@@ -20,10 +20,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 
 /** Opens the files that an auditor names. */
 final class AuditFiles {
+    /** An archive has a skipped height until its replica has copied the blocks that a state transfer left out. */
+    static final Comparator<BlockArchive> ARCHIVE_PREFERENCE = Comparator.comparing(
+                    (BlockArchive archive) -> archive.getSkippedHeight() == 0)
+            .thenComparingLong(BlockArchive::getHeight);
+
     /** The size of the largest array, and of the largest protobuf message. */
     private static final long MAX_FILE_BYTES = Integer.MAX_VALUE - 8;
 
@@ -93,13 +99,14 @@ final class AuditFiles {
         return archive;
     }
 
-    /** Returns the longest archive that the organization has on this host, as a path for {@link #openArchive}. */
+    /** Returns the organization's longest archive on this host, preferably one without skipped blocks, as a path for {@link #openArchive}. */
     static Optional<Path> findArchive(ClusterOrganization organization) {
         return organization.replicas().stream()
                 .filter(replica -> Files.isDirectory(getArchiveDirectory(replica)))
-                .max(Comparator.comparingLong(
-                        replica -> BlockArchive.openReadOnly(LocalDisk.openReadOnly(getArchiveDirectory(replica)))
-                                .getHeight()))
+                .map(replica -> Map.entry(
+                        replica, BlockArchive.openReadOnly(LocalDisk.openReadOnly(getArchiveDirectory(replica)))))
+                .max(Map.Entry.comparingByValue(ARCHIVE_PREFERENCE))
+                .map(Map.Entry::getKey)
                 .map(replica -> replica.getDirectory().readConfig().hasHistoryStorage()
                         ? replica.getDirectory().getConfigFile()
                         : getArchiveDirectory(replica));

@@ -33,7 +33,7 @@ abstract class ReplayingCommand extends VerifyingCommand {
             names = "--archive",
             paramLabel = "DIRECTORY",
             description =
-                    "A replica's archive, or its node.json; repeatable. Default: each organization's longest one under --dir.")
+                    "A replica's archive, or its node.json; repeatable. Default: each organization's longest complete one under --dir.")
     List<Path> archiveDirectories = new ArrayList<>();
 
     @Option(

@@ -269,7 +269,7 @@ class AuditCommandTest {
         return new ProcessBuilder(command);
     }
 
-    private static Path getArchive(String organizationId) {
+    static Path getArchive(String organizationId) {
         return FIXTURES.resolve("archives").resolve(organizationId);
     }
 
