@@ -20,4 +20,4 @@ A replica with a damaged file is not ready and counts as incomplete, but goes on
 
 **Cost** (argued). A scrub also reads the state store, on its own executor. `scrubbed_state_bytes` shows the progress; the command of 0.4.0 rejects a status with that field, so its scrub fails against an upgraded replica (seen on processes). The command is upgraded first.
 
-**What remains.** RocksDB's write-ahead log and manifest are not verified. Only a start reads them, and a transfer does not. A restart forgets the finding until the next pass.
+**What remains.** RocksDB's write-ahead log and manifest are not verified. Only a start reads them, and a transfer does not.

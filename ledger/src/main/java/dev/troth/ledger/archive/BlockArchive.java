@@ -48,7 +48,8 @@ public final class BlockArchive implements AutoCloseable {
     private final SegmentFiles files;
     private final DamagedHeights damage;
     private final DamageMarkers markers;
-    private final SkipMarker skipMarker;
+    private final HeightMarker skipMarker;
+    private final HeightMarker unlinkedMarker;
     private final OffloadedSegments offloaded;
     private final boolean writable;
     private volatile @Nullable MirroredStore store;
@@ -72,7 +73,8 @@ public final class BlockArchive implements AutoCloseable {
         files = new SegmentFiles(disk, fileNames);
         damage = new DamagedHeights(blocksPerSegment);
         markers = new DamageMarkers(disk, blocksPerSegment);
-        skipMarker = new SkipMarker(disk, fileNames);
+        skipMarker = new HeightMarker(disk, "skipped", fileNames);
+        unlinkedMarker = new HeightMarker(disk, "unlinked", fileNames);
         offloaded = new OffloadedSegments(disk, blocksPerSegment, fileNames);
         this.writable = writable;
         height = offloaded.getLastHeight();
@@ -91,6 +93,8 @@ public final class BlockArchive implements AutoCloseable {
             tailEndPosition = recovery.endPosition();
         }
         if (writable) {
+            // A site recovery can have removed that block.
+            setUnlinkedHeight(unlinkedMarker.getHeight() <= height ? unlinkedMarker.getHeight() : 0);
             findKnownDamage();
             DiskFile file = files.openLog(tail);
             file.truncate(tailEndPosition);
@@ -388,9 +392,17 @@ public final class BlockArchive implements AutoCloseable {
 
     private void recordLink(long blockHeight, boolean isBroken) {
         if (isBroken && (unlinkedHeight == 0 || blockHeight < unlinkedHeight)) {
-            unlinkedHeight = blockHeight;
+            setUnlinkedHeight(blockHeight);
         } else if (!isBroken && blockHeight == unlinkedHeight) {
-            unlinkedHeight = 0;
+            setUnlinkedHeight(0);
+        }
+    }
+
+    private void setUnlinkedHeight(long blockHeight) {
+        unlinkedHeight = blockHeight;
+        if (writable && blockHeight != unlinkedMarker.getHeight()) {
+            unlinkedMarker.deleteFiles();
+            unlinkedMarker.storeHeight(blockHeight);
         }
     }
 

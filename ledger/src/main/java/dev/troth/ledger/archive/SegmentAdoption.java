@@ -11,6 +11,7 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.SegmentManifest;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces a local segment, which may be missing, by its copies in the stores, whichever replica uploaded them. It reads
  * every block back from every store first. A block must be certified, form a hash chain with the block after the segment,
- * and equal the local block if that exists. Not thread-safe.
+ * and equal the local block if that exists. An adoption from {@link #fromAnyStore} needs only one copy. Not thread-safe.
  */
 public final class SegmentAdoption {
     private static final int CACHED_OBJECT_COUNT = 3;
@@ -32,6 +33,7 @@ public final class SegmentAdoption {
     private final StoredSegment storedSegment;
     private final SegmentManifest.Builder localManifest;
     private final SortedMap<String, Long> endSequences = new TreeMap<>();
+    private final boolean needsEveryStore;
     private long nextHeight;
     private @Nullable ByteString previousHash;
 
@@ -42,6 +44,27 @@ public final class SegmentAdoption {
             SegmentManifest manifest,
             KeyHistory keys,
             ByteString lastHeaderHash) {
+        this(archive, store, manifest, keys, lastHeaderHash, /* needsEveryStore= */ true);
+    }
+
+    /** Only for a segment of which the archive has no block, so that the adoption deletes no copy. It writes to no store. */
+    public static SegmentAdoption fromAnyStore(
+            BlockArchive archive,
+            MirroredStore store,
+            SegmentManifest manifest,
+            KeyHistory keys,
+            ByteString lastHeaderHash) {
+        return new SegmentAdoption(archive, store, manifest, keys, lastHeaderHash, /* needsEveryStore= */ false);
+    }
+
+    private SegmentAdoption(
+            BlockArchive archive,
+            MirroredStore store,
+            SegmentManifest manifest,
+            KeyHistory keys,
+            ByteString lastHeaderHash,
+            boolean needsEveryStore) {
+        this.needsEveryStore = needsEveryStore;
         this.archive = archive;
         this.store = store;
         this.keys = keys;
@@ -52,14 +75,28 @@ public final class SegmentAdoption {
         var cache = new ObjectCache(CACHED_OBJECT_COUNT);
         storedSegment = new StoredSegment(
                 localManifest.build(),
-                hash -> cache.getObject(hash, () -> store.verifyCopies(Manifests.getObjectKey(segment, hash), hash)));
+                hash -> cache.getObject(hash, () -> {
+                    String key = Manifests.getObjectKey(segment, hash);
+                    return needsEveryStore ? store.verifyCopies(key, hash) : store.readObject(key, hash);
+                }));
     }
 
     /** Returns the manifest that a replica has published for the segment at {@code firstHeight}, or null. */
     public static @Nullable SegmentManifest findPublishedManifest(
             BlockArchive archive, MirroredStore store, long firstHeight) {
         Segment segment = archive.getSegment(firstHeight);
-        return store.listCopies(Manifests.getManifestKey(segment)).stream()
+        return decodeFirstManifest(store.listCopies(Manifests.getManifestKey(segment)), segment);
+    }
+
+    /** As {@link #findPublishedManifest}, in the stores that answer. */
+    public static @Nullable SegmentManifest findReachableManifest(
+            BlockArchive archive, MirroredStore store, long firstHeight) {
+        Segment segment = archive.getSegment(firstHeight);
+        return decodeFirstManifest(store.listReachableCopies(Manifests.getManifestKey(segment)), segment);
+    }
+
+    private static @Nullable SegmentManifest decodeFirstManifest(List<ByteString> copies, Segment segment) {
+        return copies.stream()
                 .map(copy -> Manifests.decode(copy, segment))
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -96,7 +133,9 @@ public final class SegmentAdoption {
         if (segment.containsHeight(nextHeight)) {
             throw new InvariantViolation("the stored block at height=" + nextHeight + " is not verified");
         }
-        store.putVerifiedCopies(Manifests.getManifestKey(segment), Manifests.encode(storedSegment.manifest()));
+        if (needsEveryStore) {
+            store.putVerifiedCopies(Manifests.getManifestKey(segment), Manifests.encode(storedSegment.manifest()));
+        }
     }
 
     /** Publishes the manifest, stores it locally, and then deletes the local log. */

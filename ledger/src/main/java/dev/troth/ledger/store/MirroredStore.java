@@ -5,6 +5,7 @@ import dev.troth.ledger.hash.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -72,6 +73,19 @@ public final class MirroredStore {
                 .map(store -> getCopy(store, key))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns the unverified copies in the stores that answer. */
+    public List<ByteString> listReachableCopies(String key) {
+        List<ByteString> copies = new ArrayList<>();
+        for (ObjectStore store : stores) {
+            try {
+                Optional.ofNullable(getCopy(store, key)).ifPresent(copies::add);
+            } catch (StoreException expected) {
+                // callStore has counted the error.
+            }
+        }
+        return copies;
     }
 
     /** Returns the first copy whose SHA-256 is {@code hash}. */

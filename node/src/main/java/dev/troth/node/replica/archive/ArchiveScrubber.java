@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.HeightRange;
 import dev.troth.ledger.archive.StoreScrub;
+import dev.troth.ledger.disk.Disk;
 import dev.troth.node.replication.LogVerifier;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * executor.
  */
 public final class ArchiveScrubber {
+    /** An empty file beside the archive. It exists from a pass that finds the state store damaged until one that does not. */
+    private static final String STATE_DAMAGE_MARKER = "state-damaged";
+
     private static final Duration FIRST_PASS_DELAY = Duration.ofMinutes(10);
     private static final Duration DELAY_BETWEEN_PASSES = Duration.ofDays(1);
     private static final Duration BACKGROUND_STEP_INTERVAL = Duration.ofMillis(100);
@@ -36,7 +40,8 @@ public final class ArchiveScrubber {
     private final ReplicatedLog log;
     private final Supplier<SerialExecutor> storeExecutor;
     private final Supplier<SerialExecutor> stateExecutor;
-    private volatile String stateDamage = "";
+    private final Disk disk;
+    private volatile String stateDamage;
     private @Nullable Pass pass;
 
     public ArchiveScrubber(
@@ -52,12 +57,16 @@ public final class ArchiveScrubber {
         this.executor = executor;
         this.repair = repair;
         this.log = log;
+        this.disk = environment.openDisk(BlockArchive.DIRECTORY_NAME);
+        this.stateDamage = disk.listFiles().contains(STATE_DAMAGE_MARKER)
+                ? "its state store was damaged before its restart, and is being verified again"
+                : "";
         this.storeExecutor = Suppliers.memoize(() -> environment.createExecutor("history-scrub"));
         this.stateExecutor = Suppliers.memoize(() -> environment.createExecutor("state-scrub"));
     }
 
     public void start() {
-        executor.schedule(FIRST_PASS_DELAY, () -> {
+        executor.schedule(stateDamage.isEmpty() ? FIRST_PASS_DELAY : Duration.ZERO, () -> {
             if (pass == null) {
                 startPass();
             }
@@ -92,6 +101,18 @@ public final class ArchiveScrubber {
                             .build();
                 },
                 executor);
+    }
+
+    private void recordStateDamage(String damage) {
+        if (damage.isEmpty() != stateDamage.isEmpty()) {
+            if (damage.isEmpty()) {
+                disk.delete(STATE_DAMAGE_MARKER);
+            } else {
+                disk.open(STATE_DAMAGE_MARKER).close();
+            }
+            disk.syncDirectory();
+        }
+        stateDamage = damage;
     }
 
     private Pass startPass() {
@@ -146,7 +167,7 @@ public final class ArchiveScrubber {
             StateFiles files = environment.getStateFiles();
             if (files != null) {
                 statePass = new StateScrubPass(
-                        files, stateExecutor.get(), () -> stepInterval, damage -> stateDamage = damage);
+                        files, stateExecutor.get(), () -> stepInterval, ArchiveScrubber.this::recordStateDamage);
                 statePass.start();
             }
         }

@@ -99,6 +99,10 @@ public final class SegmentOffloader {
 
     private @Nullable Long publicationWaitStartNanos;
     private boolean passHasUnpublishedSegment;
+
+    /** Set by the pass's first failure of a store. The pass then only adopts missing segments, from any store. */
+    private boolean hasStoreFailed;
+
     private String lastFailure = "";
 
     public SegmentOffloader(
@@ -135,6 +139,7 @@ public final class SegmentOffloader {
                 owner.checkpointHeight().getAsLong() - 1);
         firstHeight = maxHeight - Math.floorMod(maxHeight, archive.getBlocksPerSegment()) + 1;
         passHasUnpublishedSegment = false;
+        hasStoreFailed = false;
         selectNextSegment();
     }
 
@@ -146,16 +151,27 @@ public final class SegmentOffloader {
     private void selectNextSegment() {
         do {
             firstHeight -= archive.getBlocksPerSegment();
-        } while (firstHeight >= 1
-                && (archive.isOffloaded(firstHeight) ? !archive.pollStoreFailure(firstHeight) : isKnownToStay()));
+        } while (firstHeight >= 1 && !needsInspection());
         if (firstHeight >= 1) {
             scheduleStep(Duration.ZERO, this::inspectSegment);
             return;
         }
-        if (!passHasUnpublishedSegment) {
+        if (!passHasUnpublishedSegment && !hasStoreFailed) {
             publicationWaitStartNanos = null;
         }
         endPass();
+    }
+
+    private boolean needsInspection() {
+        if (archive.isOffloaded(firstHeight)) {
+            return !hasStoreFailed && archive.pollStoreFailure(firstHeight);
+        }
+        return !isKnownToStay() && (!hasStoreFailed || isMissing());
+    }
+
+    private boolean isMissing() {
+        HeightRange damage = archive.findDamagedRange(firstHeight);
+        return damage != null && damage.firstHeight() <= firstHeight && damage.lastHeight() >= getLastHeight();
     }
 
     private boolean isKnownToStay() {
@@ -187,6 +203,10 @@ public final class SegmentOffloader {
                 repair.deferRepairsUpTo(getLastHeight());
                 adoptDamagedSegment(published, /* pollCount= */ 0);
             }
+            return;
+        }
+        if (hasStoreFailed) {
+            selectNextSegment();
             return;
         }
         repair.deferRepairsUpTo(0);
@@ -227,7 +247,7 @@ public final class SegmentOffloader {
         BlockHeader successor = findSuccessor();
         if (successor == null && pollCount < MAX_SUCCESSOR_POLL_COUNT) {
             scheduleStep(SUCCESSOR_POLL_INTERVAL, () -> adoptDamagedSegment(published, pollCount + 1));
-        } else if (successor == null || isKnownToStay()) {
+        } else if (successor == null || !needsInspection()) {
             selectNextSegment();
         } else {
             startAdoption(published, successor.getPreviousHash());
@@ -235,8 +255,11 @@ public final class SegmentOffloader {
     }
 
     private @Nullable SegmentManifest findPublishedManifest() {
-        return rejectedSegments.contains(firstHeight)
-                ? null
+        if (rejectedSegments.contains(firstHeight)) {
+            return null;
+        }
+        return hasStoreFailed
+                ? SegmentAdoption.findReachableManifest(archive, settings.store(), firstHeight)
                 : SegmentAdoption.findPublishedManifest(archive, settings.store(), firstHeight);
     }
 
@@ -277,9 +300,12 @@ public final class SegmentOffloader {
 
     private SegmentAdoption createAdoption(SegmentManifest manifest, ByteString lastHeaderHash)
             throws VerificationException {
-        settings.store().requireDistinctStores(owner.replicaId());
         KeyHistory keys = KeyHistory.verify(
                 owner.federation(), owner.organizationId(), history.getKeyHistory(owner.organizationId()));
+        if (hasStoreFailed) {
+            return SegmentAdoption.fromAnyStore(archive, settings.store(), manifest, keys, lastHeaderHash);
+        }
+        settings.store().requireDistinctStores(owner.replicaId());
         return new SegmentAdoption(archive, settings.store(), manifest, keys, lastHeaderHash);
     }
 
@@ -342,11 +368,25 @@ public final class SegmentOffloader {
                 reportFailure(exception);
                 repair.readOrReport(exception.getHeight());
                 selectNextSegment();
-            } catch (StoreException | ApiException exception) {
+            } catch (StoreException exception) {
+                reportFailure(exception);
+                continueWithoutStore();
+            } catch (ApiException exception) {
                 reportFailure(exception);
                 endPass();
             }
         });
+    }
+
+    /** If the pass ended here, the repair would copy every missing segment, although another store has it. */
+    private void continueWithoutStore() {
+        if (hasStoreFailed) {
+            endPass();
+            return;
+        }
+        hasStoreFailed = true;
+        firstHeight += archive.getBlocksPerSegment();
+        selectNextSegment();
     }
 
     /** The next attempt uploads the local segment. If that fails too, the one after it waits. */

@@ -103,6 +103,10 @@ class ArchiveScrubTest extends TwoOrganizationScenario {
         assertThat(status.getWaitReason()).contains("state store is damaged in file=second.sst");
         assertThat(getReplica(0).getService().isServing()).isTrue();
 
+        getReplica(0).beginOutage(SimulatedMachine::crash).run();
+        simulation.runFor(ofSeconds(10));
+        assertThat(getReplica(0).getStatus().getWaitReason()).contains("state store is damaged in file=second.sst");
+
         damagedNames.clear();
         status = runScrub(getReplica(0));
         assertThat(status.getReady()).isTrue();

@@ -43,6 +43,10 @@ class HistoryLinkTest extends ArchiveDamageScenario {
         assertThat(replica.getStatus().getWaitReason()).contains("two histories", "height=" + FOREIGN_HEIGHT);
         assertThat(replica.getHistory().readBlock(FOREIGN_HEIGHT)).isEqualTo(foreign);
         assertThat(participant.findLeader().getStatus().getCompleteCopyCount()).isEqualTo(2);
+
+        replica.beginOutage(SimulatedMachine::crash).run();
+        simulation.runFor(ofSeconds(10));
+        assertThat(replica.getStatus().getWaitReason()).contains("two histories", "height=" + FOREIGN_HEIGHT);
     }
 
     @Test

@@ -11,8 +11,10 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
+import dev.troth.ledger.store.MirroredStore;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replication.LogOptions;
+import dev.troth.node.runtime.OffloadSettings;
 import dev.troth.proto.ArchiveStatus;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.ErrorCode;
@@ -358,6 +360,32 @@ class OffloadTest extends OffloadScenario {
         waitUntilOffloaded();
         assertArchivesAreComplete();
         assertThat(firstStore.objects.keySet()).isEqualTo(expectedKeys);
+    }
+
+    @Test
+    void emptyReplicaAdoptsTheSegmentsWhileOneStoreIsDown() throws VerificationException {
+        configureStores();
+        waitUntilOffloaded();
+        var reachableStore = new SimulatedObjectStore("reachable");
+        reachableStore.objects.putAll(secondStore.objects);
+        // The other replicas serve no offloaded block at first, or so short a history would be copied before the first
+        // pass.
+        firstStore.isDown = true;
+        secondStore.isDown = true;
+
+        SimulatedReplica follower = restartFollower(machine -> {
+            machine.getStorage().erase();
+            machine.setOffloadSettings(new OffloadSettings(
+                    new MirroredStore(List.of(firstStore, reachableStore), "org-2"), Duration.ZERO));
+        });
+        simulation.runFor(ofSeconds(15));
+        secondStore.isDown = false;
+        simulation.runFor(ofSeconds(20));
+
+        // The replica copies the rest of the first segment, because it has begun it.
+        assertThat(follower.getHistory().isOffloaded(BLOCKS_PER_SEGMENT + 1)).isTrue();
+        assertThat(follower.getStatus().getReady()).isTrue();
+        assertArchivesAreComplete();
     }
 
     @Test
