@@ -56,7 +56,8 @@ Take any protocol, and a run without a stall in which an agent reads the effect 
 Both restart after the window with equal disks, and no other organization has heard from them since W, because B's messages can be lost as A's are. So they log the same. A decline is false in A, and cancels the dependents of a plant that delivered. Its absence is this fault in B.
 `declinesNothingIfAnOutageFollowsTheCertificate` is a run of the first kind, and `warnsTheDependentBeforeTheStartIfTheStalledReplicasRestartAfterTheWindow` has the result of the second.
 
-A synced record before each signature only makes that record W. It would decide a stall of execution, but not the reproduced stall of the disks, and would add a sync to every effect. I did not build it.
+A synced record before each signature only makes that record W. It would decide a stall of execution or of the outcome's sync, but not an equally likely stall of its own sync, and would add a sync to every effect. I did not build it.
+A model that reviewed this argument added the protocols that await another organization's reply between W and the read. For those, run B is the one that loses the last reply, with the same result. Their effects would also depend on that link.
 Only the agent can tell the runs apart, which is what its acknowledgement, the warning and `acknowledge_within` use.
 
 ## Exact rules of version 4
