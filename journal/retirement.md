@@ -28,10 +28,8 @@ does not settle it, because the home may have told only its own plants.
 
 ## What stays open
 
-**A partly delivered outcome.** The home's loss half-executes the round, whether or not anybody retires it: this is the [lost last message](last-message-can-be-lost.md).
-A member without the outcome cannot issue its effects, because it sees the same if the round aborted. A member with it could cancel its own
-when it hears of an abandonment, but its plants may have started, and the home's plants hear nothing. Full dispositions in every `Outcome` would let members forward it.
-That shows every member's commitments to all, and still fails if only the home's own plants got it.
+**A partly delivered outcome.** A member without the outcome issues no effect, and reports `ABANDONED` while another reports the outcome.
+The effects that name its pledges [get a notice](partly-delivered-outcome.md), and the others a warning.
 
 **A decline after the retirement.** An acknowledged effect of a retired owner stands. If that owner still runs and declines it, the home no longer reads
 the report, so the dependents get no notice and no warning, and `assured_kw` stays. To the others this is a plant that fails without declining. The owner could tell the audience itself,

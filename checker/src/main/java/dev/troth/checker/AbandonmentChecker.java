@@ -1,10 +1,13 @@
 package dev.troth.checker;
 
+import dev.troth.proto.Condition;
 import dev.troth.proto.Disposition;
+import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Compares what a home decided with what its disconnected participants did. Work due by {@code settledByMillis} must be complete. */
 record AbandonmentChecker(FederationModel federation, long settledByMillis, Violations violations) {
@@ -35,6 +38,46 @@ record AbandonmentChecker(FederationModel federation, long settledByMillis, Viol
             }
         }
         abandoningIds.forEach(abandoningId -> checkWarned(round, abandoningId));
+        if (!abandoningIds.isEmpty()) {
+            round.pledges.forEach(pledge -> checkNotified(round, pledge));
+            round.releaseSolver();
+        }
+    }
+
+    /** An issued effect needs a notice if its condition is false without the abandoning members that it names. */
+    private void checkNotified(RoundModel round, HomePledge pledge) {
+        LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
+        if (local == null || !local.effectIssued || local.isCancelled() || local.invalidatedHeight != 0) {
+            return;
+        }
+        Set<String> abandoningIds = federation.findAbandoningIds(pledge.organizationId, round.id, Long.MAX_VALUE);
+        Condition condition =
+                round.getSolver().offers.get(pledge.number - 1).getTerms().getCondition();
+        if (!canHoldWithout(condition, abandoningIds)) {
+            violations.add(
+                    Check.RETIREMENT,
+                    "%s got no notice, although its condition needs one of %s, which abandoned %s",
+                    pledge.getId(),
+                    abandoningIds,
+                    round.id);
+        }
+    }
+
+    private static boolean canHoldWithout(Condition condition, Set<String> ownerIds) {
+        Predicate<Condition> canHold = child -> canHoldWithout(child, ownerIds);
+        return switch (condition.getKindCase()) {
+            case REQUIRES_PLEDGE -> !ownerIds.contains(Identifiers.getOrganizationId(condition.getRequiresPledge()));
+            case REQUIRES_RESOURCE ->
+                !ownerIds.contains(Identifiers.getOrganizationId(condition.getRequiresResource()));
+            case ALL_OF -> condition.getAllOf().getConditionsList().stream().allMatch(canHold);
+            case ANY_OF -> condition.getAnyOf().getConditionsList().stream().anyMatch(canHold);
+            case AT_LEAST ->
+                condition.getAtLeast().getConditionsList().stream()
+                                .filter(canHold)
+                                .count()
+                        >= condition.getAtLeast().getCount();
+            case TOTAL_AT_LEAST_KW, ZONE_TOTAL_AT_LEAST, PARTICIPANTS_AT_LEAST, KIND_NOT_SET -> true;
+        };
     }
 
     /** Whoever applied the outcome must learn that a committed pledge has no effect. */

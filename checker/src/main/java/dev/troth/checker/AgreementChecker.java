@@ -109,11 +109,13 @@ final class AgreementChecker {
             }
         }
         lostByBlock.forEach((block, lost) -> {
+            Set<String> abandoningIds = federation.findAbandoningIds(block.ownerId(), round.id, block.height());
             BitSet holding = round.getSolver().solveCalled(other -> {
                 LocalPledge local = other.organizationId.equals(block.ownerId())
                         ? federation.findLocalPledge(block.ownerId(), other.name)
                         : null;
-                return local == null || lost.contains(other) || !local.hasEndedBy(block.height());
+                return !abandoningIds.contains(other.organizationId)
+                        && (local == null || lost.contains(other) || !local.hasEndedBy(block.height()));
             });
             for (HomePledge pledge : lost) {
                 if (holding.get(pledge.number - 1)) {

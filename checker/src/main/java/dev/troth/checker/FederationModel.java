@@ -1,8 +1,10 @@
 package dev.troth.checker;
 
 import dev.troth.protocol.Identifiers;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The final state of every organization's model. It is only read, from several threads. */
@@ -13,6 +15,22 @@ record FederationModel(Map<String, OrganizationModel> organizations) {
         OrganizationModel second = organizations.get(secondId);
         return (first != null && first.retirements.isDisconnected(secondId))
                 || (second != null && second.retirements.isDisconnected(firstId));
+    }
+
+    /** Returns the members that had told {@code receiverId} by {@code height} that they have no outcome of the round. */
+    Set<String> findAbandoningIds(String receiverId, String roundId, long height) {
+        Participation receiver = findParticipation(receiverId, roundId);
+        if (receiver == null) {
+            return Set.of();
+        }
+        Set<String> ids = new HashSet<>();
+        receiver.abandonmentHeights.forEach((senderId, receivedHeight) -> {
+            Participation sender = findParticipation(senderId, roundId);
+            if (receivedHeight <= height && sender != null && sender.isAbandoned()) {
+                ids.add(senderId);
+            }
+        });
+        return ids;
     }
 
     List<RoundModel> getRounds() {

@@ -223,6 +223,9 @@ final class OrganizationModel {
             }
         } else if (event.hasAbandonedBy()) {
             participation.abandonedBy.add(event.getAbandonedBy());
+            if (block.getVersion().includesVersion5() && participation.version.includesVersion2()) {
+                participation.abandonmentHeights.put(event.getAbandonedBy(), block.getHeight());
+            }
             participation.updateWarningReasons(block.getHeight());
         } else if (event.hasStandDownReceived()) {
             StandDown order = event.getStandDownReceived();

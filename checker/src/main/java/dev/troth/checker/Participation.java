@@ -38,6 +38,10 @@ final class Participation {
     final List<Warning> warnings = new ArrayList<>(0);
     boolean homeUnreachable;
     final SortedSet<String> abandonedBy = new TreeSet<>();
+
+    /** For each of {@link #abandonedBy} whose message a block of version 5 or later delivered: that block's height. */
+    final Map<String, Long> abandonmentHeights = new HashMap<>();
+
     final long announcedMillis;
 
     /** The {@code assured_kw} and the unconfirmed organizations that each change of the feed's warnings must have. */

@@ -49,9 +49,16 @@ public final class Selection {
 
     /** Returns the largest set of members among {@code candidates} whose conditions are true at the called amounts. */
     public BitSet solve(BitSet candidates) {
+        BitSet omitted = getMembers();
+        omitted.andNot(candidates);
+        return omitted.isEmpty() ? getMembers() : solveRestored(candidates);
+    }
+
+    /** As {@link #solve}, for a restored selection in which a member's condition can be false beside all other members. */
+    public BitSet solveRestored(BitSet candidates) {
         BitSet result = getMembers();
         result.and(candidates);
-        if (!graph.hasConditions() || result.equals(members)) {
+        if (!graph.hasConditions()) {
             return result;
         }
         var fixedPoint = new FixedPoint(graph, result, calledKw);

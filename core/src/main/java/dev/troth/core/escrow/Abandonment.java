@@ -9,6 +9,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABANDONED;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.OutcomeSummary;
@@ -55,7 +56,8 @@ final class Abandonment {
         return new MessageDecision(List.of(abandoned), GrantDecisions.consumeGrants(round.getPledges()), changes);
     }
 
-    static MessageDecision decideForeign(Participation round, InboundMessage inbound) throws InvalidMessageException {
+    static MessageDecision decideForeign(Participation round, InboundMessage inbound, BlockContext block)
+            throws InvalidMessageException {
         String sender = inbound.sender();
         if (sender.equals(round.getHomeId())
                 || !round.isInAudience(sender)
@@ -63,8 +65,15 @@ final class Abandonment {
             throw new InvalidMessageException(
                     "the sender is no participant of round " + round.getId() + ", or has already abandoned it");
         }
-        return new MessageDecision(
-                List.of(HomeMessages.createEvent(inbound).setAbandonedBy(sender).build()), List.of());
+        // A round without notices derives no lost condition of an issued effect.
+        boolean isWithoutOutcome = !inbound.message().getAbandoned().getOutcomeKnown()
+                && block.rules().has(Feature.ABANDONED_REFERENCES)
+                && round.getRules().has(Feature.ANNOUNCED_DECLINES);
+        ParticipationEvent abandoned = HomeMessages.createEvent(inbound)
+                .setAbandonedBy(sender)
+                .setWithoutOutcome(isWithoutOutcome)
+                .build();
+        return new MessageDecision(List.of(abandoned), List.of());
     }
 
     /** Declines the effects that the home has cancelled, because it has retired this organization. */

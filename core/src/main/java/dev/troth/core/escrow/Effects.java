@@ -56,7 +56,8 @@ final class Effects {
             return changes;
         }
         // Only the home knows the other conditions, so assume that all of them are lost.
-        long statedKw = Math.max(0, minRemainingKw);
+        // It also has the only record of the kW that an abandoning member was to deliver.
+        long statedKw = round.getAbandonedWithoutOutcomeBy().isEmpty() ? Math.max(0, minRemainingKw) : 0;
         changes.replaceAll(change -> change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
                         && notice.getReason() != NOTICE_REASON_TARGET_LOST
                 ? new PledgeChange(
@@ -123,7 +124,7 @@ final class Effects {
         }
     }
 
-    /** Adds a notice for each issued effect whose condition this organization's declines have made false. */
+    /** Adds a notice for each issued effect that {@link LostConditions} finds. */
     void addLostDependents() {
         List<OwnPledge> pledges = round.getPledges().listPledges();
         if (pledges.stream().noneMatch(Effects::mayLoseCondition)) {

@@ -163,6 +163,10 @@ final class EscrowRecorder {
                                 && mayHaveLostDependents(round, change.pledge()))) {
             declinedRounds.add(round);
         }
+        if (round.getOutcome() != null
+                && decision.participationEvents().stream().anyMatch(ParticipationEvent::getWithoutOutcome)) {
+            declinedRounds.add(round);
+        }
         if (!round.getAbandonedBy().isEmpty()
                 && decision.participationEvents().stream().anyMatch(ParticipationEvent::hasOutcomeApplied)) {
             output.warnings().addAll(round.getWarningState().listChanges(round, WarningState.NONE));

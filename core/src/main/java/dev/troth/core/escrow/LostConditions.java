@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Finds the committed pledges whose conditions this organization's own declines have made false, before the home's Notice
- * says so. It assumes that every other organization delivers, so that Notice names each of them too.
+ * Finds the committed pledges whose conditions this organization's own declines, or other members' abandonments, have made
+ * false, before the home's Notice says so. It assumes that all other pledges are delivered, so that Notice names each too.
  *
  * @param indexes the lost pledges, by {@link OwnPledge#getIndex}
  * @param maxRemainingKw the most of the round's committed kW that can still hold
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 record LostConditions(BitSet indexes, long maxRemainingKw) {
 
     /**
-     * Parses no condition unless a committed pledge is declined.
+     * Parses no condition unless a committed pledge is declined, or a member has abandoned the round.
      *
      * @param accepted every accepted pledge of this organization, in the order of acceptance
      * @param committedKw the amount of each, by its position in {@code accepted}
@@ -75,7 +75,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             }
         }
         BitSet lost = new BitSet();
-        if (!hasDecline) {
+        if (!hasDecline && round.getAbandonedWithoutOutcomeBy().isEmpty()) {
             return new LostConditions(lost, totalKw);
         }
         int othersPosition = accepted.size();
@@ -84,11 +84,11 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
         Selection selection = Solver.compile(
                         round.getTerms(),
                         round.getRules(),
-                        new OwnConditions(round.getProduct(), accepted, committedKw, othersKw, inputs))
+                        new OwnConditions(round, accepted, committedKw, othersKw, inputs))
                 .restoreSelection(
                         othersPosition + 1,
                         position -> position == othersPosition ? othersKw : committedKw.applyAsLong(position));
-        BitSet holding = selection.solve(delivering);
+        BitSet holding = selection.solveRestored(delivering);
         delivering.andNot(holding);
         delivering.clear(othersPosition);
         delivering.stream().forEach(position -> lost.set(accepted.get(position).getIndex()));

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * One organization's pledges in a finalized round, with conditions that need no pledge of another organization. The last
- * candidate stands for the total of the others. A leaf about them that the outcome's inputs omit counts as true.
+ * candidate stands for the total of the others. A leaf about them that the outcome's inputs omit counts as true, unless it
+ * names a member that has abandoned the round without its outcome.
  */
 final class OwnConditions extends AbstractList<Candidate> {
     /** A pledge counts itself, so this always holds. */
@@ -33,6 +34,7 @@ final class OwnConditions extends AbstractList<Candidate> {
             Condition.newBuilder().setTotalAtLeastKw(Long.MAX_VALUE).build();
 
     private final String product;
+    private final Set<String> abandoningIds;
     private final List<OwnPledge> accepted;
     private final Map<Integer, ByteString> falseLeavesByNumber = new HashMap<>();
     private final Map<Integer, String> zonesByNumber = new HashMap<>();
@@ -42,12 +44,13 @@ final class OwnConditions extends AbstractList<Candidate> {
 
     /** @param othersKw the amount of the last candidate */
     OwnConditions(
-            String product,
+            Participation round,
             List<OwnPledge> accepted,
             IntToLongFunction committedKw,
             long othersKw,
             ConditionInputs inputs) {
-        this.product = product;
+        product = round.getProduct();
+        abandoningIds = Set.copyOf(round.getAbandonedWithoutOutcomeBy());
         this.accepted = accepted;
         inputs.getFalseLeavesList()
                 .forEach(leaves -> falseLeavesByNumber.put(leaves.getNumber(), leaves.getPositions()));
@@ -132,10 +135,13 @@ final class OwnConditions extends AbstractList<Candidate> {
                                     leaf.getZoneTotalAtLeast().toBuilder().setKw(threshold - Math.max(0, othersKw)))
                             .build();
         }
-        return leaf.hasTotalAtLeastKw()
-                        || Identifiers.getOrganizationId(ConditionReferences.getReferencedId(leaf))
-                                .equals(organizationId)
-                ? leaf
-                : TRUE_LEAF;
+        if (leaf.hasTotalAtLeastKw()) {
+            return leaf;
+        }
+        String ownerId = Identifiers.getOrganizationId(ConditionReferences.getReferencedId(leaf));
+        if (ownerId.equals(organizationId)) {
+            return leaf;
+        }
+        return abandoningIds.contains(ownerId) ? FALSE_LEAF : TRUE_LEAF;
     }
 }

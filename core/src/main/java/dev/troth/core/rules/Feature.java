@@ -170,6 +170,8 @@ public enum Feature {
     ACTIVATION_BEFORE_TIMEOUT(5),
     /** In a round with grants, a deferred effect that rests on a retired owner is withheld until it expires. */
     UNSUPPORTIVE_RETIRED_OWNERS(5),
+    /** A member that abandons a round without its outcome makes false the leaves that name its pledges or resources. */
+    ABANDONED_REFERENCES(5),
     /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} is running. */
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */

@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,18 +93,6 @@ class RetirementTest extends Scenario {
         EffectWarning warning = federation.getOrganization("east").warnings.getLast();
         assertThat(warning.getReason()).isEqualTo(WARNING_REASON_PARTLY_ABANDONED);
         assertThat(warning.getUnconfirmedOrganizationsList()).containsExactly("west");
-    }
-
-    @Test
-    @Tag("known-issue")
-    void leavesARoundHalfExecutedIfOnlyOneMemberHasTheOutcome() {
-        finalizeWithoutReachingWest();
-
-        retireOrganization("west", "home");
-        federation.runFor(120_000);
-
-        assertThat(listEffects("east")).hasSize(1);
-        assertThat(listEffects("west")).isEmpty();
     }
 
     @Test
