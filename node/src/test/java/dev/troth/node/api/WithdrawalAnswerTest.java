@@ -126,6 +126,7 @@ class WithdrawalAnswerTest implements PledgeSink {
             case "getStatus" -> status;
             case "isChangePending" -> changePending;
             case "getRefusal" -> refusal;
+            case "isAbandonedWithoutAnswer" -> false;
             default -> null;
         });
     }
