@@ -5,49 +5,51 @@
 [applying-outcomes](applying-outcomes.md), [avoidable-expiry](avoidable-expiry.md), [block-overhead](block-overhead.md), [certified-terms](certified-terms.md),
 [checkpoint-tail](checkpoint-tail.md), [closing-evaluation](closing-evaluation.md), [common-deadline-at-the-home](common-deadline-at-the-home.md),
 [common-deadline-collapse](common-deadline-collapse.md), [confirmations-alternate-forever](confirmations-alternate-forever.md), [contended-rounds](contended-rounds.md),
-[early-lock-of-false-condition](early-lock-of-false-condition.md), [early-request-blocks-a-sibling](early-request-blocks-a-sibling.md),
-[early-requests](early-requests.md), [early-taken-vote](early-taken-vote.md), [finalization-at-window-end](finalization-at-window-end.md),
-[firm-confirmation](firm-confirmation.md), [fresh-confirmation](fresh-confirmation.md), [freshness-bound-doubles](freshness-bound-doubles.md),
-[hard-limits](hard-limits.md), [idle-waiters](idle-waiters.md), [large-rounds](large-rounds.md), [level-triggered-closing](level-triggered-closing.md), [packing-search](packing-search.md),
-[partition-changes-outcome](partition-changes-outcome.md), [pinned-rules-version-3](pinned-rules-version-3.md),
-[precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md), [reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md),
-[reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md), [refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md),
-[refresh-without-the-distant-owner](refresh-without-the-distant-owner.md), [slow-home-restarts-grace](slow-home-restarts-grace.md),
-[small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md), [warm-up](warm-up.md)
+[early-lock-of-false-condition](early-lock-of-false-condition.md), [early-request-blocks-a-sibling](early-request-blocks-a-sibling.md), [early-requests](early-requests.md),
+[early-requests-exceed-a-slice](early-requests-exceed-a-slice.md), [early-taken-vote](early-taken-vote.md), [finalization-at-window-end](finalization-at-window-end.md),
+[firm-confirmation](firm-confirmation.md), [fresh-confirmation](fresh-confirmation.md), [freshness-bound-doubles](freshness-bound-doubles.md), [hard-limits](hard-limits.md),
+[idle-waiters](idle-waiters.md), [large-rounds](large-rounds.md), [level-triggered-closing](level-triggered-closing.md), [locks-preceded-grants](locks-preceded-grants.md),
+[packing-search](packing-search.md), [partition-changes-outcome](partition-changes-outcome.md), [pinned-rules-version-3](pinned-rules-version-3.md),
+[pledge-taken-by-an-intent](pledge-taken-by-an-intent.md), [precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md),
+[reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md), [reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md),
+[refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md), [refresh-without-the-distant-owner](refresh-without-the-distant-owner.md),
+[slow-home-restarts-grace](slow-home-restarts-grace.md), [small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md),
+[warm-up](warm-up.md)
 
 ## Conditions and caps
 
 [abort-omits-taken-capacity](abort-omits-taken-capacity.md), [cap-beside-a-slow-participant](cap-beside-a-slow-participant.md),
 [cap-calls-most-expensive-pledges](cap-calls-most-expensive-pledges.md), [cap-expires-round](cap-expires-round.md),
-[cap-expires-round-with-short-decide-by](cap-expires-round-with-short-decide-by.md), [cap-rule-misses-subset](cap-rule-misses-subset.md),
-[cap-selection](cap-selection.md), [cap-skips-own-pledge](cap-skips-own-pledge.md), [condition-on-withdrawn-replacement](condition-on-withdrawn-replacement.md),
-[condition-solver](condition-solver.md), [earlier-loss-uses-up-standby-wait](earlier-loss-uses-up-standby-wait.md),
-[home-outage-inverts-merit-order](home-outage-inverts-merit-order.md), [max-kw-aborts-a-round-that-fits](max-kw-aborts-a-round-that-fits.md),
-[standby-call-misses-the-target](standby-call-misses-the-target.md), [standby-rests-on-overdue-owner](standby-rests-on-overdue-owner.md),
+[cap-expires-round-with-short-decide-by](cap-expires-round-with-short-decide-by.md), [cap-rule-misses-subset](cap-rule-misses-subset.md), [cap-selection](cap-selection.md),
+[cap-skips-own-pledge](cap-skips-own-pledge.md), [condition-on-withdrawn-replacement](condition-on-withdrawn-replacement.md), [condition-solver](condition-solver.md),
+[earlier-loss-uses-up-standby-wait](earlier-loss-uses-up-standby-wait.md), [home-outage-inverts-merit-order](home-outage-inverts-merit-order.md),
+[max-kw-aborts-a-round-that-fits](max-kw-aborts-a-round-that-fits.md), [stand-down-despite-sufficient-standby](stand-down-despite-sufficient-standby.md),
+[standby-call-misses-the-target](standby-call-misses-the-target.md), [standby-ignores-a-lost-condition](standby-ignores-a-lost-condition.md),
+[standby-rests-on-overdue-owner](standby-rests-on-overdue-owner.md), [standby-search-with-total-conditions](standby-search-with-total-conditions.md),
 [standby-wait-passes-the-start](standby-wait-passes-the-start.md)
 
 ## Resources and escrow
 
-[admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md),
-[departure-waits-for-uncommitted-window](departure-waits-for-uncommitted-window.md), [device-fleets](device-fleets.md),
-[discarded-energy-locks](discarded-energy-locks.md), [empty-grant-blocks-deletion](empty-grant-blocks-deletion.md), [energy-history](energy-history.md),
-[escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [firm-pledge-displaces-shared-pledge](firm-pledge-displaces-shared-pledge.md),
-[grants](grants.md), [resource-ceiling](resource-ceiling.md), [resource-view-contradicts-write](resource-view-contradicts-write.md),
-[retirement](retirement.md), [stale-admin-put](stale-admin-put.md), [unused-budget-blocks-round](unused-budget-blocks-round.md)
+[admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md), [departure-waits-for-uncommitted-window](departure-waits-for-uncommitted-window.md),
+[device-fleets](device-fleets.md), [discarded-energy-locks](discarded-energy-locks.md), [empty-grant-blocks-deletion](empty-grant-blocks-deletion.md),
+[energy-history](energy-history.md), [escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [final-refusal-beside-grants](final-refusal-beside-grants.md),
+[firm-pledge-displaces-shared-pledge](firm-pledge-displaces-shared-pledge.md), [grants](grants.md), [resource-ceiling](resource-ceiling.md),
+[resource-view-contradicts-write](resource-view-contradicts-write.md), [retirement](retirement.md), [stale-admin-put](stale-admin-put.md),
+[unused-budget-blocks-round](unused-budget-blocks-round.md)
 
 ## Effects and notices
 
-[acknowledgement-deadline-after-the-stand-down-limit](acknowledgement-deadline-after-the-stand-down-limit.md),
+[acknowledgement-deadline-after-the-stand-down-limit](acknowledgement-deadline-after-the-stand-down-limit.md), [acknowledgement-expiry](acknowledgement-expiry.md),
 [active-effects-omit-stand-down](active-effects-omit-stand-down.md), [called-notice-overstates-remaining-kw](called-notice-overstates-remaining-kw.md),
 [decline-blocked-by-pending-change](decline-blocked-by-pending-change.md), [declines-and-notices](declines-and-notices.md),
-[deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
-[deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
-[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md),
-[effects-after-a-recorded-decline](effects-after-a-recorded-decline.md), [effects-overstated-remaining-power](effects-overstated-remaining-power.md),
-[former-agent-never-told-to-stop](former-agent-never-told-to-stop.md), [last-message-can-be-lost](last-message-can-be-lost.md),
-[outage-after-a-stand-down](outage-after-a-stand-down.md), [outage-leaves-pledges](outage-leaves-pledges.md),
-[responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
-[unreachable-owners](unreachable-owners.md), [warning-ahead-of-its-notice](warning-ahead-of-its-notice.md), [warnings-by-default](warnings-by-default.md)
+[deferred-effect-on-a-retired-owner](deferred-effect-on-a-retired-owner.md), [deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
+[deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md), [detection-on-a-slow-link](detection-on-a-slow-link.md),
+[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
+[effects-overstated-remaining-power](effects-overstated-remaining-power.md), [former-agent-never-told-to-stop](former-agent-never-told-to-stop.md),
+[healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md), [last-message-can-be-lost](last-message-can-be-lost.md),
+[outage-after-a-stand-down](outage-after-a-stand-down.md), [outage-leaves-pledges](outage-leaves-pledges.md), [responses-before-due-timers](responses-before-due-timers.md),
+[silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md), [unreachable-owners](unreachable-owners.md),
+[warning-ahead-of-its-notice](warning-ahead-of-its-notice.md), [warnings-by-default](warnings-by-default.md)
 
 ## Replication
 
@@ -70,37 +72,34 @@
 [block-discarded-before-spare-copy](block-discarded-before-spare-copy.md), [block-transfer](block-transfer.md), [certified-formats](certified-formats.md),
 [correct-backup-halted](correct-backup-halted.md), [damaged-last-log-record](damaged-last-log-record.md), [deleted-archive-segment](deleted-archive-segment.md),
 [deleted-spare-directory](deleted-spare-directory.md), [failed-archive-sync](failed-archive-sync.md), [failed-backup-sync](failed-backup-sync.md),
-[failed-log-sync](failed-log-sync.md), [history-storage](history-storage.md), [interrupted-restore](interrupted-restore.md),
-[last-certificate-damaged](last-certificate-damaged.md), [log-scrub-halt](log-scrub-halt.md), [lost-block-starved-repairs](lost-block-starved-repairs.md),
-[name-index](name-index.md), [needed-block-repaired-last](needed-block-repaired-last.md), [overlapping-backups](overlapping-backups.md),
-[raft-log-store](raft-log-store.md), [read-outlasts-timeout](read-outlasts-timeout.md), [rebuilt-replica-readiness](rebuilt-replica-readiness.md),
-[restored-abandoned-blocks](restored-abandoned-blocks.md), [restored-majority](restored-majority.md),
-[restored-segment-not-adopted](restored-segment-not-adopted.md), [scrub-leaked-direct-memory](scrub-leaked-direct-memory.md),
+[failed-log-sync](failed-log-sync.md), [frozen-store-blocks-exit](frozen-store-blocks-exit.md), [history-storage](history-storage.md),
+[interrupted-restore](interrupted-restore.md), [last-certificate-damaged](last-certificate-damaged.md), [log-scrub-halt](log-scrub-halt.md),
+[lost-block-starved-repairs](lost-block-starved-repairs.md), [name-index](name-index.md), [needed-block-repaired-last](needed-block-repaired-last.md),
+[overlapping-backups](overlapping-backups.md), [raft-log-store](raft-log-store.md), [read-outlasts-timeout](read-outlasts-timeout.md),
+[rebuilt-replica-readiness](rebuilt-replica-readiness.md), [replacement-with-one-store-down](replacement-with-one-store-down.md),
+[restored-abandoned-blocks](restored-abandoned-blocks.md), [restored-majority](restored-majority.md), [restored-segment-not-adopted](restored-segment-not-adopted.md),
+[scrub-findings-after-restart](scrub-findings-after-restart.md), [scrub-leaked-direct-memory](scrub-leaked-direct-memory.md),
 [scrub-passed-with-one-store](scrub-passed-with-one-store.md), [scrub-races-log-retirement](scrub-races-log-retirement.md),
 [scrub-skipped-state-store](scrub-skipped-state-store.md), [slow-archive-stalls-stream](slow-archive-stalls-stream.md),
 [slow-syncs-at-new-segment](slow-syncs-at-new-segment.md), [snapshot-drops-unarchived-blocks](snapshot-drops-unarchived-blocks.md),
-[spare-copies-deleted-too-early](spare-copies-deleted-too-early.md), [spare-copies-fill-the-disk](spare-copies-fill-the-disk.md),
-[state-digest](state-digest.md), [state-store](state-store.md), [state-transfer](state-transfer.md), [stores-refused-uploads](stores-refused-uploads.md),
-[two-hops-one-sync](two-hops-one-sync.md), [unnoticed-archive-damage](unnoticed-archive-damage.md), [unnoticed-log-damage](unnoticed-log-damage.md),
-[unreadable-state-files](unreadable-state-files.md)
+[spare-copies-deleted-too-early](spare-copies-deleted-too-early.md), [spare-copies-fill-the-disk](spare-copies-fill-the-disk.md), [state-digest](state-digest.md),
+[state-store](state-store.md), [state-transfer](state-transfer.md), [stores-refused-uploads](stores-refused-uploads.md), [two-hops-one-sync](two-hops-one-sync.md),
+[unnoticed-archive-damage](unnoticed-archive-damage.md), [unnoticed-log-damage](unnoticed-log-damage.md), [unreadable-state-files](unreadable-state-files.md)
 
 ## Membership and disk declarations
 
-[add-accepts-recreated-replica](add-accepts-recreated-replica.md), [add-ignores-replaces](add-ignores-replaces.md),
-[copied-cluster-directory](copied-cluster-directory.md), [corrected-address-stops-replica](corrected-address-stops-replica.md),
-[damaged-owner-file](damaged-owner-file.md), [declaration-beside-a-survivor](declaration-beside-a-survivor.md),
+[add-accepts-recreated-replica](add-accepts-recreated-replica.md), [add-ignores-replaces](add-ignores-replaces.md), [copied-cluster-directory](copied-cluster-directory.md),
+[corrected-address-stops-replica](corrected-address-stops-replica.md), [damaged-owner-file](damaged-owner-file.md),
+[declaration-beside-a-silent-peer](declaration-beside-a-silent-peer.md), [declaration-beside-a-survivor](declaration-beside-a-survivor.md),
 [declaration-disk-error](declaration-disk-error.md), [declaration-of-a-cut-log](declaration-of-a-cut-log.md),
-[first-launch-record-ignores-home](first-launch-record-ignores-home.md), [lost-log-halt](lost-log-halt.md),
-[malformed-member-address](malformed-member-address.md), [peer-refuses-readded-replicas](peer-refuses-readded-replicas.md),
-[removal-before-blocks-are-copied](removal-before-blocks-are-copied.md), [replacement-crash](replacement-crash.md),
-[replayed-declaration](replayed-declaration.md), [replica-ignores-returned-members](replica-ignores-returned-members.md),
-[replica-recovery](replica-recovery.md), [restart-beside-a-dead-member](restart-beside-a-dead-member.md),
-[rollback-halt-after-restart](rollback-halt-after-restart.md), [rollback-with-equal-message-count](rollback-with-equal-message-count.md),
-[second-first-start](second-first-start.md), [shared-membership-directory](shared-membership-directory.md),
-[site-recovery-waits-for-removed-replica](site-recovery-waits-for-removed-replica.md),
+[first-launch-record-ignores-home](first-launch-record-ignores-home.md), [lost-log-halt](lost-log-halt.md), [malformed-member-address](malformed-member-address.md),
+[peer-refuses-readded-replicas](peer-refuses-readded-replicas.md), [removal-before-blocks-are-copied](removal-before-blocks-are-copied.md),
+[replacement-crash](replacement-crash.md), [replayed-declaration](replayed-declaration.md), [replica-ignores-returned-members](replica-ignores-returned-members.md),
+[replica-recovery](replica-recovery.md), [restart-beside-a-dead-member](restart-beside-a-dead-member.md), [rollback-halt-after-restart](rollback-halt-after-restart.md),
+[rollback-with-equal-message-count](rollback-with-equal-message-count.md), [second-first-start](second-first-start.md),
+[shared-membership-directory](shared-membership-directory.md), [site-recovery-waits-for-removed-replica](site-recovery-waits-for-removed-replica.md),
 [snapshot-beside-a-removed-dead-member](snapshot-beside-a-removed-dead-member.md), [stale-groups](stale-groups.md),
-[unfilled-disk-counted-as-kept](unfilled-disk-counted-as-kept.md), [unlogged-declaration](unlogged-declaration.md),
-[unused-first-start-permit](unused-first-start-permit.md)
+[unfilled-disk-counted-as-kept](unfilled-disk-counted-as-kept.md), [unlogged-declaration](unlogged-declaration.md), [unused-first-start-permit](unused-first-start-permit.md)
 
 ## Clocks
 
@@ -122,14 +121,13 @@
 
 ## Keys, tokens and access
 
-[agent-scope](agent-scope.md), [certificate-expiry-unannounced](certificate-expiry-unannounced.md),
-[condition-inputs-in-a-receipt](condition-inputs-in-a-receipt.md), [declaration-after-token-rotation](declaration-after-token-rotation.md),
-[declaration-with-invented-token](declaration-with-invented-token.md), [ended-tokens-exhaust-heap](ended-tokens-exhaust-heap.md),
-[errors-disclose-pledges](errors-disclose-pledges.md), [expired-token-declares-disk](expired-token-declares-disk.md),
+[agent-scope](agent-scope.md), [certificate-expiry-unannounced](certificate-expiry-unannounced.md), [condition-inputs-in-a-receipt](condition-inputs-in-a-receipt.md),
+[declaration-after-token-rotation](declaration-after-token-rotation.md), [declaration-with-invented-token](declaration-with-invented-token.md),
+[ended-tokens-exhaust-heap](ended-tokens-exhaust-heap.md), [errors-disclose-pledges](errors-disclose-pledges.md), [expired-token-declares-disk](expired-token-declares-disk.md),
 [expiring-token-creates-permanent-token](expiring-token-creates-permanent-token.md), [forgery-with-a-majority-of-keys](forgery-with-a-majority-of-keys.md),
 [fork-across-key-rotation](fork-across-key-rotation.md), [key-epoch-durability](key-epoch-durability.md),
-[lagging-replica-confirms-key-set](lagging-replica-confirms-key-set.md), [lost-token-secret](lost-token-secret.md),
-[peer-authentication](peer-authentication.md), [readded-replica-retired-key](readded-replica-retired-key.md), [relay-encryption](relay-encryption.md),
+[lagging-replica-confirms-key-set](lagging-replica-confirms-key-set.md), [lost-token-secret](lost-token-secret.md), [peer-authentication](peer-authentication.md),
+[readded-replica-retired-key](readded-replica-retired-key.md), [relay-encryption](relay-encryption.md), [removed-replica-gets-tokens](removed-replica-gets-tokens.md),
 [retired-keys-halt](retired-keys-halt.md), [retired-keys-halt-restarting-replica](retired-keys-halt-restarting-replica.md),
 [revoked-token-admits-organization](revoked-token-admits-organization.md), [revoked-token-recreated](revoked-token-recreated.md),
 [rollback-after-key-rotation](rollback-after-key-rotation.md), [stray-file-among-signing-keys](stray-file-among-signing-keys.md),
@@ -139,19 +137,19 @@
 ## The API
 
 [abandoned-puts](abandoned-puts.md), [api-service](api-service.md), [bare-http-errors](bare-http-errors.md), [definite-errors](definite-errors.md),
-[definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [effect-page-without-byte-limit](effect-page-without-byte-limit.md),
-[feed-at-a-deadline](feed-at-a-deadline.md), [http-1-0-refused](http-1-0-refused.md), [http2-writability](http2-writability.md),
-[idle-connections](idle-connections.md), [outage-burst-blocks-reads](outage-burst-blocks-reads.md), [outcome-stream](outcome-stream.md),
-[reads-and-the-fold](reads-and-the-fold.md), [resource-checks-block-reads](resource-checks-block-reads.md), [round-feed](round-feed.md),
+[definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [early-streams-close-the-connection](early-streams-close-the-connection.md),
+[effect-page-without-byte-limit](effect-page-without-byte-limit.md), [feed-at-a-deadline](feed-at-a-deadline.md), [http-1-0-refused](http-1-0-refused.md),
+[http2-writability](http2-writability.md), [idle-connections](idle-connections.md), [outage-burst-blocks-reads](outage-burst-blocks-reads.md),
+[outcome-stream](outcome-stream.md), [reads-and-the-fold](reads-and-the-fold.md), [resource-checks-block-reads](resource-checks-block-reads.md), [round-feed](round-feed.md),
 [round-feed-relative-start](round-feed-relative-start.md), [stale-last-page](stale-last-page.md), [stale-read-after-a-pause](stale-read-after-a-pause.md),
-[stale-withdrawal-answer](stale-withdrawal-answer.md), [stream-starves-healthy-home](stream-starves-healthy-home.md),
-[stream-unreadable-pledge](stream-unreadable-pledge.md)
+[stale-withdrawal-answer](stale-withdrawal-answer.md), [stream-starves-healthy-home](stream-starves-healthy-home.md), [stream-unreadable-pledge](stream-unreadable-pledge.md)
 
 ## Memory and overload
 
-[api-memory](api-memory.md), [bounded-memory](bounded-memory.md), [certificates-retain-blocks](certificates-retain-blocks.md),
-[crowded-resource](crowded-resource.md), [limits-exceed-heap](limits-exceed-heap.md), [one-subject-fills-round-limit](one-subject-fills-round-limit.md),
-[overload](overload.md), [overload-makes-pledges-late](overload-makes-pledges-late.md), [oversized-condition-parsed-whole](oversized-condition-parsed-whole.md),
+[api-memory](api-memory.md), [bounded-memory](bounded-memory.md), [certificates-retain-blocks](certificates-retain-blocks.md), [crowded-resource](crowded-resource.md),
+[deferred-announcement-not-shown](deferred-announcement-not-shown.md), [heap-too-small-for-the-group](heap-too-small-for-the-group.md),
+[limits-exceed-heap](limits-exceed-heap.md), [one-subject-fills-round-limit](one-subject-fills-round-limit.md), [overload](overload.md),
+[overload-makes-pledges-late](overload-makes-pledges-late.md), [oversized-condition-parsed-whole](oversized-condition-parsed-whole.md),
 [repeated-keys-exhaust-heap](repeated-keys-exhaust-heap.md), [retired-rounds-exhaust-heap](retired-rounds-exhaust-heap.md),
 [round-reads-exhaust-heap](round-reads-exhaust-heap.md)
 
@@ -165,11 +163,12 @@
 ## Audit
 
 [audit](audit.md), [audit-beside-running-backup](audit-beside-running-backup.md), [audit-ignores-abandoned-grant](audit-ignores-abandoned-grant.md),
-[audit-of-an-abandoned-round](audit-of-an-abandoned-round.md), [audit-without-the-home](audit-without-the-home.md),
-[control-characters-in-csv](control-characters-in-csv.md), [cut-bundle-height](cut-bundle-height.md), [delayed-notice-accusation](delayed-notice-accusation.md),
-[explanation-ignores-lost-activation](explanation-ignores-lost-activation.md), [explanation-inherited-decline](explanation-inherited-decline.md),
-[export-refused-by-its-own-charge](export-refused-by-its-own-charge.md), [failed-export-destroyed-bundle](failed-export-destroyed-bundle.md),
-[false-reasons-in-explain](false-reasons-in-explain.md), [history-index](history-index.md), [history-index-locks](history-index-locks.md),
+[audit-of-an-abandoned-round](audit-of-an-abandoned-round.md), [audit-selects-archive-with-gaps](audit-selects-archive-with-gaps.md),
+[audit-without-the-home](audit-without-the-home.md), [control-characters-in-csv](control-characters-in-csv.md), [cut-bundle-height](cut-bundle-height.md),
+[delayed-notice-accusation](delayed-notice-accusation.md), [explanation-ignores-lost-activation](explanation-ignores-lost-activation.md),
+[explanation-inherited-decline](explanation-inherited-decline.md), [export-refused-by-its-own-charge](export-refused-by-its-own-charge.md),
+[failed-export-destroyed-bundle](failed-export-destroyed-bundle.md), [false-reasons-in-explain](false-reasons-in-explain.md), [history-index](history-index.md),
+[history-index-locks](history-index-locks.md), [notice-audit-beside-standby](notice-audit-beside-standby.md),
 [participant-bundle-blames-wrong-pledge](participant-bundle-blames-wrong-pledge.md), [participant-bundle-settles-early](participant-bundle-settles-early.md),
 [substituted-archive](substituted-archive.md), [unissued-effects-in-audit](unissued-effects-in-audit.md)
 
@@ -178,18 +177,19 @@
 [client-failover](client-failover.md), [example-agents](example-agents.md), [example-agents-late-terms-change](example-agents-late-terms-change.md),
 [example-agents-locked-energy](example-agents-locked-energy.md), [example-agents-lost-condition](example-agents-lost-condition.md),
 [example-agents-refused-offer](example-agents-refused-offer.md), [example-agents-slow-start](example-agents-slow-start.md),
-[example-agents-stale-terms](example-agents-stale-terms.md), [example-agents-stop](example-agents-stop.md),
+[example-agents-stale-terms](example-agents-stale-terms.md), [example-agents-stop](example-agents-stop.md), [example-agents-truncated-view](example-agents-truncated-view.md),
 [example-agents-zero-offer](example-agents-zero-offer.md), [load-balancers](load-balancers.md), [python-client](python-client.md),
-[python-cut-off-replica](python-cut-off-replica.md), [python-read-after-write](python-read-after-write.md),
-[python-request-during-shutdown](python-request-during-shutdown.md), [python-short-timeout](python-short-timeout.md),
-[python-tuple-condition](python-tuple-condition.md), [runner-acknowledges-without-delivery](runner-acknowledges-without-delivery.md),
-[runner-declines-by-local-clock](runner-declines-by-local-clock.md), [runner-declines-delivered-effect](runner-declines-delivered-effect.md),
-[runner-errors-stop-timers](runner-errors-stop-timers.md), [runner-own-warning-after-restart](runner-own-warning-after-restart.md),
+[python-cut-off-replica](python-cut-off-replica.md), [python-read-after-write](python-read-after-write.md), [python-request-during-shutdown](python-request-during-shutdown.md),
+[python-short-timeout](python-short-timeout.md), [python-tuple-condition](python-tuple-condition.md),
+[runner-acknowledges-without-delivery](runner-acknowledges-without-delivery.md), [runner-declines-by-local-clock](runner-declines-by-local-clock.md),
+[runner-declines-delivered-effect](runner-declines-delivered-effect.md), [runner-errors-stop-timers](runner-errors-stop-timers.md),
+[runner-keeps-lost-effect](runner-keeps-lost-effect.md), [runner-lost-acknowledgement-response](runner-lost-acknowledgement-response.md),
+[runner-own-warning-after-restart](runner-own-warning-after-restart.md), [runner-replay-delays-notices](runner-replay-delays-notices.md),
 [runner-restart-leaves-device-running](runner-restart-leaves-device-running.md), [runner-starts-cancelled-effect](runner-starts-cancelled-effect.md),
 [runner-stored-schedule](runner-stored-schedule.md), [sdk-dead-connections](sdk-dead-connections.md), [sdk-frame-log-race](sdk-frame-log-race.md),
 [sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md), [sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md),
-[sdk-slow-link-failover](sdk-slow-link-failover.md), [sdk-trust-anchors](sdk-trust-anchors.md),
-[sdk-update-lifts-agent-limits](sdk-update-lifts-agent-limits.md), [unverified-response-fields](unverified-response-fields.md)
+[sdk-slow-link-failover](sdk-slow-link-failover.md), [sdk-trust-anchors](sdk-trust-anchors.md), [sdk-update-lifts-agent-limits](sdk-update-lifts-agent-limits.md),
+[unverified-response-fields](unverified-response-fields.md)
 
 ## The command and imports
 
@@ -212,19 +212,17 @@
 [openadr-acknowledged-withheld-effect](openadr-acknowledged-withheld-effect.md), [openadr-answer-size](openadr-answer-size.md),
 [openadr-changed-settings](openadr-changed-settings.md), [openadr-clock](openadr-clock.md), [openadr-conformance](openadr-conformance.md),
 [openadr-deleted-resource](openadr-deleted-resource.md), [openadr-earlier-ids](openadr-earlier-ids.md), [openadr-early-stand-down](openadr-early-stand-down.md),
-[openadr-ended-withheld-effect](openadr-ended-withheld-effect.md), [openadr-events](openadr-events.md),
-[openadr-extension-over-decline](openadr-extension-over-decline.md), [openadr-hidden-stand-down](openadr-hidden-stand-down.md),
-[openadr-late-replacement-answer](openadr-late-replacement-answer.md), [openadr-line-pledge](openadr-line-pledge.md),
+[openadr-ended-withheld-effect](openadr-ended-withheld-effect.md), [openadr-events](openadr-events.md), [openadr-extension-over-decline](openadr-extension-over-decline.md),
+[openadr-hidden-stand-down](openadr-hidden-stand-down.md), [openadr-late-replacement-answer](openadr-late-replacement-answer.md), [openadr-line-pledge](openadr-line-pledge.md),
 [openadr-logged-answers](openadr-logged-answers.md), [openadr-lost-opt-out](openadr-lost-opt-out.md), [openadr-old-state-number](openadr-old-state-number.md),
-[openadr-opt-out-across-restart](openadr-opt-out-across-restart.md), [openadr-product-change](openadr-product-change.md),
-[openadr-receipt-page](openadr-receipt-page.md), [openadr-refused-warning](openadr-refused-warning.md),
-[openadr-remapped-controller](openadr-remapped-controller.md), [openadr-restart-decline](openadr-restart-decline.md),
-[openadr-restart-raises-number](openadr-restart-raises-number.md), [openadr-restored-mapping](openadr-restored-mapping.md),
-[openadr-revived-event](openadr-revived-event.md), [openadr-stale-replies](openadr-stale-replies.md),
-[openadr-unanswered-replacement](openadr-unanswered-replacement.md), [openadr-unconfirmed-delivery](openadr-unconfirmed-delivery.md),
-[openadr-unknown-home](openadr-unknown-home.md), [openadr-unknown-home-responses](openadr-unknown-home-responses.md),
-[openadr-unknown-version](openadr-unknown-version.md), [openadr-unsent-cancellation](openadr-unsent-cancellation.md), [openadr-warnings](openadr-warnings.md),
-[openadr-withheld-cancellation](openadr-withheld-cancellation.md), [openadr-withheld-decline](openadr-withheld-decline.md)
+[openadr-opt-out-across-restart](openadr-opt-out-across-restart.md), [openadr-product-change](openadr-product-change.md), [openadr-receipt-page](openadr-receipt-page.md),
+[openadr-refused-warning](openadr-refused-warning.md), [openadr-remapped-controller](openadr-remapped-controller.md), [openadr-restart-decline](openadr-restart-decline.md),
+[openadr-restart-raises-number](openadr-restart-raises-number.md), [openadr-restored-mapping](openadr-restored-mapping.md), [openadr-revived-event](openadr-revived-event.md),
+[openadr-site-recovery](openadr-site-recovery.md), [openadr-stale-replies](openadr-stale-replies.md), [openadr-unanswered-replacement](openadr-unanswered-replacement.md),
+[openadr-unconfirmed-delivery](openadr-unconfirmed-delivery.md), [openadr-unknown-home](openadr-unknown-home.md),
+[openadr-unknown-home-responses](openadr-unknown-home-responses.md), [openadr-unknown-version](openadr-unknown-version.md),
+[openadr-unsent-cancellation](openadr-unsent-cancellation.md), [openadr-warnings](openadr-warnings.md), [openadr-withheld-cancellation](openadr-withheld-cancellation.md),
+[openadr-withheld-decline](openadr-withheld-decline.md)
 
 ## Console
 
