@@ -18,3 +18,14 @@ With 360 MW on standby and two such plants of 40 MW, that order reaches 760 MW o
 The history checker rejects a stand-down or a notice of a shortfall for which the oracle has a call, and the displacement of an effect that holds. The planted bug is `call-displaces-no-effect`.
 
 **Cost** (argued). A second bisection, only if the first misses the target under `max_kw` while a condition is false. A displaced plant gets `CONDITION_LOST` in a round whose `remaining_kw` meets its condition, as it could before with a later call.
+
+## A call displaced an effect that fitted
+
+**Found by** a model that tested this fix, in 1 of 1,600 declines that it compared with an exhaustive search of its own on two organizations of three replicas.
+A call left 50 kW of `max_kw`. A plant of 50 kW would have held, and a cheaper one of 30 kW required it. Both got `CONDITION_LOST`. The target was met.
+
+**Cause.** The cheaper effect was kept first, because its false condition added nothing to the total. It then returned with the other, and the two exceeded `max_kw`.
+The oracle and the history checker compare the called amounts and whether any effect is displaced, but not which.
+
+**Fix.** A first pass keeps only effects whose conditions are then true. The earlier pass follows, for effects that need each other. `StandbyDisplacementTest.keepsAnEffectThatFitsOnlyWithoutItsDependent` fails without it.
+The passes are greedy, so they do not guarantee the largest set of kept effects. **Cost** (argued): at most one more stage of steps, only in a call that displaces.

@@ -145,13 +145,23 @@ public final class StandbySelection {
                 PledgeSets.filter(displaceable, index -> amountsKw[index] == 0 && restored.getCalledKw(index) > 0));
         long[] keptKw = addCall(liveKw, amountsKw);
         displaced.stream().forEach(index -> keptKw[index] = 0);
+        // A kept effect whose condition is false could return with a later one, and push that one beyond max_kw.
+        keepFittingEffects(keptKw, /* requiresTrueCondition= */ true);
+        keepFittingEffects(keptKw, /* requiresTrueCondition= */ false);
+    }
+
+    /**
+     * Moves the effects that fit {@code max_kw} from {@link #displaced} to {@code keptKw}, the cheapest first. Effects that
+     * need each other return only without {@code requiresTrueCondition}.
+     */
+    private void keepFittingEffects(long[] keptKw, boolean requiresTrueCondition) {
         long totalKw = solve(keptKw).getTotalKw();
         long stepLimit = stepCount + FitSearch.getStageStepLimit(graph);
         for (int index : earlierRule.sortByMerit(displaced)) {
             if (totalKw + liveKw[index] <= terms.getMaxKw() && stepCount < stepLimit) {
                 keptKw[index] = liveKw[index];
                 long trialKw = solve(keptKw).getTotalKw();
-                if (trialKw <= terms.getMaxKw()) {
+                if (trialKw <= terms.getMaxKw() && (trialKw > totalKw || !requiresTrueCondition)) {
                     totalKw = trialKw;
                     displaced.clear(index);
                 } else {

@@ -45,6 +45,40 @@ class StandbyDisplacementTest extends ContingencyScenario {
         assertThat(listNotices()).extracting(EffectNotice::getReason).containsExactly(NOTICE_REASON_DECLINED);
     }
 
+    /** The call leaves 50 kW of {@code max_kw}, which fit the hydro plant but not the cheaper pump that requires it. */
+    @Test
+    void keepsAnEffectThatFitsOnlyWithoutItsDependent() {
+        putResources(800, "east:healthy", "east:tripping", "west:hydro", "west:pump", "north:reserve");
+        openRound(ROUND, createRoundTerms(700).setMaxKw(800).setStandbyKw(100));
+        submitAccepted(ROUND, "healthy", createFirm("east:healthy", 400));
+        submitAccepted(ROUND, "tripping", createFirm("east:tripping", 320));
+        submitAccepted(
+                ROUND,
+                "hydro",
+                createFirm("west:hydro", 50)
+                        .setPricePerMwh(2)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(800)));
+        submitAccepted(
+                ROUND,
+                "pump",
+                createFirm("west:pump", 30).setCondition(Condition.newBuilder().setRequiresPledge("west:hydro")));
+        submitAccepted(
+                ROUND,
+                "reserve",
+                createFirm("north:reserve", 350).setPricePerMwh(90).setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:healthy", "east:tripping", "west:hydro", "west:pump");
+
+        respond(EFFECT_RESPONSE_DECLINED, "east:tripping");
+        federation.runFor(2_000);
+
+        assertThat(getRound(ROUND).getCalledKw()).isEqualTo(350);
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
+        assertThat(listNotices())
+                .extracting(EffectNotice::getReason)
+                .containsExactlyInAnyOrder(NOTICE_REASON_DECLINED, NOTICE_REASON_CONDITION_LOST);
+    }
+
     @ParameterizedTest
     @CsvSource({"800, 400, 2", "0, 400, 2", "800, 360, 1", "0, 360, 1"})
     void restoresTheTargetWithoutTheEffectsThatNoLongerFit(long requiredKw, long reserveKw, int lostCount) {
