@@ -34,3 +34,13 @@ for every participant. `verify` would also have to reject every bundle until the
 
 So the tools state the bound. An auditor who needs every decline exports the round from the home's archive, or runs `cross-check`.
 `TruncatedBundleTest.claimsCompletenessOnlyUntilTheCut` shows both halves: the cut bundle equals the earlier export, and its stated bound precedes the decline.
+
+## A participant's bundle
+
+The same three steps apply, with the participant's export as F: it is settled before its agent can decline, and before a notice can arrive.
+`TruncatedBundleTest.exportsAParticipantBundleThatIsAPrefixOfTheLaterExport` removes the last batches of a bundle, with its decline and notice, and gets the earlier, settled export.
+No verifier can refuse the one and accept the other.
+
+A message can also be removed before one that stays, as in `ParticipantBundleTest.verifiesABundleWithoutItsDeclineAndNotice`. Sequence numbers count all rounds of a stream, and undisclosed messages are salted hashes,
+so that gap looks like a message of another round. A certified counter for each round and direction would expose it, at the cost of a field in every message and a counter for each round and participant.
+It was not built: whoever wants to hide a decline would cut the bundle before it instead, which the proof above covers.
