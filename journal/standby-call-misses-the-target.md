@@ -53,7 +53,8 @@ The same holds for the notice: it is final, so a target that needs the notified 
 ## A search that gives up
 
 The call, notice or stand-down that follows such a search has `standby_search_limited` in the home's event, which sets the view's flag, and `troth audit explain` prints it. Owners do not get the field. `StandbySearchLimitTest` shows it.
-If only silence caused the search and it calls nothing, no event follows, and there is no flag.
+A search that only silence caused, and that called nothing, at first logged no event, so the view had no flag. The home now logs `standby_search_ended` with the field, at most once a round, and sends no message.
+It precedes the rules of activation, so its replay needs no freshness beyond that of the search. `showsThatASearchAfterSilenceGaveUpWithoutACall` fails without it.
 
 Its cost stays open, although [later bounds](standby-search-with-total-conditions.md) made it rarer. In `PlantedRound` with 30% conditional pledges, nearly all steps go to depth-first searches that fail, 4 million for each trial of the bisection. One attempt gave that stage a sixteenth of its steps
 above 100 candidates, and ended the bisection once undecided trials had used one stage's steps. On 20 rounds a size:

@@ -25,6 +25,7 @@ record RulesVersion(int number) {
                     OWNER_REACHABILITY_CHANGED,
                     STANDBY_CALLED,
                     STANDBY_RELEASED,
+                    STANDBY_SEARCH_ENDED,
                     STOOD_DOWN,
                     STAND_DOWN_CONFIRMED,
                     DELIVERY_REPORTED,

@@ -170,6 +170,7 @@ public final class EventDescriptions {
                                 ? ""
                                 : "; max_kw leaves no room to restore "
                                         + listPledges(event.getStandbyCalled().getDisplacedNumbersList()));
+            case STANDBY_SEARCH_ENDED -> "called no standby";
             case STANDBY_RELEASED ->
                 "released from standby: "
                         + listPledges(event.getStandbyReleased().getNumbersList());

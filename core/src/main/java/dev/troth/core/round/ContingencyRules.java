@@ -22,6 +22,7 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.StandbyCall;
+import dev.troth.proto.StandbySearchEnded;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -66,6 +67,12 @@ final class ContingencyRules {
         }
         if (event == null && !state.getCallable().isEmpty() && !canCall()) {
             event = RoundEvent.newBuilder().setStandbyReleased(toNumbers(state.getCallable()));
+        }
+        if (event == null
+                && isSearchLimited
+                && !round.isSearchLimited()
+                && !round.getSettlement().isNoticeDue()) {
+            event = RoundEvent.newBuilder().setStandbySearchEnded(StandbySearchEnded.getDefaultInstance());
         }
         RoundEvent next = event != null
                 ? event.build()

@@ -3,10 +3,15 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class StandbySearchLimitTest extends ContingencyScenario {
@@ -29,15 +34,31 @@ class StandbySearchLimitTest extends ContingencyScenario {
         assertThat(getRound(ROUND).getSearchLimited()).isTrue();
     }
 
+    /** The silent plant counts toward {@code max_kw}, so only a call of exactly the target satisfies the conditions. */
+    @Test
+    void showsThatASearchAfterSilenceGaveUpWithoutACall() {
+        decideLargeRound(
+                createRoundTerms(TARGET_KW).setMaxKw(2 * TARGET_KW),
+                pledge -> pledge.setCondition(Condition.newBuilder().setTotalAtLeastKw(TARGET_KW)));
+
+        federation.runFor(20_000);
+
+        assertThat(getRound(ROUND).getCalledKw()).isZero();
+        assertThat(getRound(ROUND).getSearchLimited()).isTrue();
+        // This ends the searches that each later evaluation would repeat.
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:plant");
+    }
+
     private void runUntilTrip(long requiredKw) {
+        decideLargeRound(
+                createRoundTerms(TARGET_KW).setRequiredKw(requiredKw).setMaxKw(TARGET_KW), UnaryOperator.identity());
+        respond(EFFECT_RESPONSE_DECLINED, "east:plant");
+        federation.runFor(1_000);
+    }
+
+    private void decideLargeRound(RoundTerms.Builder terms, UnaryOperator<PledgeTerms.Builder> customizeStandby) {
         putResources(4 * TARGET_KW, "east:plant", "west:fleet");
-        openRound(
-                ROUND,
-                createRoundTerms(TARGET_KW)
-                        .setCapKw(TARGET_KW)
-                        .setRequiredKw(requiredKw)
-                        .setMaxKw(TARGET_KW)
-                        .setStandbyKw(4 * TARGET_KW));
+        openRound(ROUND, terms.setCapKw(TARGET_KW).setStandbyKw(4 * TARGET_KW));
         submitAccepted(ROUND, "plant", createFirm("east:plant", TARGET_KW));
         var random = new SplittableRandom(1);
         for (int index = 0; index < 40; index++) {
@@ -45,12 +66,10 @@ class StandbySearchLimitTest extends ContingencyScenario {
             submitAccepted(
                     ROUND,
                     "p" + index,
-                    createFirm("west:fleet", kw).setPricePerMwh(1).setStandby(true));
+                    customizeStandby.apply(
+                            createFirm("west:fleet", kw).setPricePerMwh(1).setStandby(true)));
         }
         federation.runUntil(DEADLINE + 300);
         assertThat(getRound(ROUND).getSearchLimited()).isFalse();
-
-        respond(EFFECT_RESPONSE_DECLINED, "east:plant");
-        federation.runFor(1_000);
     }
 }
