@@ -9,6 +9,9 @@
 
 **Tests.** `SpareStandbyAuditTest` and `ConditionalStandbyAuditTest`. Both fail without the fix. **Cost.** One height for each call, in the audit's memory.
 
+**A mistake in that fix**, found by a model that reviewed it. It permitted the second wait in blocks of version 4 too, which send no such probe, so the audit accepted a withheld notice that release 0.4.0 reported.
+The wait now needs a block of version 5 by the height at which the notice is due. `UnprobedStandbyAuditTest` fails without that.
+
 **Still open.** If no call follows the decline, the home logs nothing that ends the wait, and the comparison of logs accepts a withheld notice while standby is callable (`WithheldNoticeKnownIssueTest`).
 A time limit was considered and not built: a stalled home probes again, so its honest wait has no bound in block time. The audit would have to repeat the selection of the call.
 

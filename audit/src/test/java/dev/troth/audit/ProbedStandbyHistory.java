@@ -12,6 +12,8 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
         SPARE,
         /** The round has rules version 5 and no {@code max_kw}, and the pledge has a condition. */
         CONDITIONAL,
+        /** As {@link #CONDITIONAL} with a spare pledge, in blocks of version 4, which call without a probe. */
+        CONDITIONAL_VERSION_4,
         /** The pledge does not fit {@code max_kw} beside a second plant, so it is not called and no probe is sent. */
         OVERSIZED
     }
@@ -22,7 +24,8 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
 
     public ProbedStandbyHistory(Variant variant) {
         super(variant == Variant.CONDITIONAL ? Rules.NEWEST : Rules.VERSION_4, _ -> {});
-        boolean hasSpareStandby = variant == Variant.SPARE;
+        boolean hasSpareStandby = variant == Variant.SPARE || variant == Variant.CONDITIONAL_VERSION_4;
+        boolean isConditional = variant == Variant.CONDITIONAL || variant == Variant.CONDITIONAL_VERSION_4;
         for (ScriptedOrganization organization : organizations) {
             organization.start(getFederation(), timeMillis);
             execute(organization, createResource("plant"));
@@ -31,7 +34,7 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
         round.getOpenRoundBuilder()
                 .getTermsBuilder()
                 .setCapKw(50)
-                .setMaxKw(variant == Variant.CONDITIONAL ? 0 : 50)
+                .setMaxKw(isConditional ? 0 : 50)
                 .setStandbyKw(hasSpareStandby ? 80 : 40);
         execute(a, round);
         deliverMessages();
@@ -40,17 +43,20 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
             execute(b, createPledge("a:peak", "running", createTerms("b:plant", 20)));
         }
         var standby = createTerms("c:plant", 40).setPricePerMwh(9).setStandby(true);
-        if (variant == Variant.CONDITIONAL) {
+        if (isConditional) {
             standby.getConditionBuilder().setTotalAtLeastKw(40);
         }
         execute(c, createPledge("a:peak", "standby", standby));
         if (hasSpareStandby) {
+            ScriptedOrganization owner = isConditional ? c : a;
             execute(
-                    a,
+                    owner,
                     createPledge(
                             "a:peak",
                             "spare",
-                            createTerms("a:plant", 40).setPricePerMwh(20).setStandby(true)));
+                            createTerms(owner.getId() + ":plant", 40)
+                                    .setPricePerMwh(20)
+                                    .setStandby(true)));
         }
         deliverMessages();
         skipTo(10_000);

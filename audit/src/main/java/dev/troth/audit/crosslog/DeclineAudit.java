@@ -64,11 +64,12 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
 
     /** An answer can become stale during a timer backlog, so only a call in a block without one ends the wait. */
     private long findLastNoticeHeight(HomeRound round, long firstHeight) {
+        long waitEndHeight = round.getProbeWaitEndHeight(
+                home.log().hasStandbySearch(home.log().findTimerCompletionHeight(firstHeight)));
         return round.answeredCallHeights.tailSet(firstHeight).stream()
                 .filter(height -> home.log().findTimerCompletionHeight(height) == height)
                 .findFirst()
-                .orElseGet(() ->
-                        home.log().findTimerCompletionHeight(Math.max(firstHeight, round.getProbeWaitEndHeight())));
+                .orElseGet(() -> home.log().findTimerCompletionHeight(Math.max(firstHeight, waitEndHeight)));
     }
 
     private void checkNotices(String roundId, HomeRound round, String memberId) {

@@ -71,7 +71,8 @@ final class HomeRound {
 
     private final String homeId;
     private final boolean confirmsFirmPledges;
-    private boolean probesBeforeCalls;
+    private final boolean hasMaxKw;
+    private boolean hasConditionalStandby;
     /** The retained pledges that are not called, released or declined. */
     private final Set<String> callableIds = new HashSet<>();
 
@@ -80,7 +81,7 @@ final class HomeRound {
     HomeRound(String homeId, RoundOpened opened) {
         this.homeId = homeId;
         confirmsFirmPledges = opened.getTerms().getConfirmFirmPledges();
-        probesBeforeCalls = opened.getTerms().getMaxKw() != 0 && confirmsFirmPledges;
+        hasMaxKw = opened.getTerms().getMaxKw() != 0;
         rules = Rules.decode(opened.getRulesVersion());
         audience = opened.getAudienceList();
     }
@@ -88,9 +89,11 @@ final class HomeRound {
     /**
      * Returns the last height at which a call, and so a notice, can wait for a standby owner's answer to a probe: 0 if none
      * can, and {@link Long#MAX_VALUE} if one still can.
+     *
+     * @param hasStandbySearch whether the notice was due in a block of version 5, which also probes before a conditional call
      */
-    long getProbeWaitEndHeight() {
-        if (!probesBeforeCalls) {
+    long getProbeWaitEndHeight(boolean hasStandbySearch) {
+        if (!confirmsFirmPledges || !(hasMaxKw || (hasConditionalStandby && hasStandbySearch))) {
             return 0;
         }
         return callableIds.isEmpty() ? standbyEndHeight : Long.MAX_VALUE;
@@ -158,9 +161,7 @@ final class HomeRound {
             if (outcome.disposition() == Disposition.DISPOSITION_STANDBY) {
                 retainedIds.add(getPledgeId(outcome.number()));
                 callableIds.add(getPledgeId(outcome.number()));
-                // Blocks of version 5 also probe before a conditional call, in rounds of version 4 too.
-                probesBeforeCalls |=
-                        confirmsFirmPledges && offers.get(outcome.number() - 1).isConditional();
+                hasConditionalStandby |= offers.get(outcome.number() - 1).isConditional();
             }
             pledges.put(
                     getPledgeId(outcome.number()),

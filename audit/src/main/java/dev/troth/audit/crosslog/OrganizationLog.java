@@ -104,6 +104,9 @@ public final class OrganizationLog {
     /** The heights of the blocks whose work bound left a due timer unfired. */
     private final Set<Long> timerBacklogHeights = new HashSet<>();
 
+    /** The first height whose rules probe before a conditional call. */
+    private long standbySearchHeight = Long.MAX_VALUE;
+
     /** Takes the blocks of a replay, in order. */
     public void addBlock(SealedBlock block) {
         addBlock(block, block.getOutput().events().list());
@@ -119,6 +122,13 @@ public final class OrganizationLog {
         if (block.getOutput().nextTimerMillis() <= block.getOutput().timeMillis()) {
             timerBacklogHeights.add(block.getHeight());
         }
+        if (Rules.decode(block.getHeader().getRulesVersion()).has(Feature.STANDBY_SEARCH)) {
+            standbySearchHeight = Math.min(standbySearchHeight, block.getHeight());
+        }
+    }
+
+    boolean hasStandbySearch(long height) {
+        return height >= standbySearchHeight;
     }
 
     /** Returns the height by which every timer that was due at {@code dueHeight} has fired. It may follow the last block. */
