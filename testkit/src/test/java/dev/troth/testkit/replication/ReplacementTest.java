@@ -10,6 +10,7 @@ import dev.troth.proto.RaftEntry;
 import dev.troth.proto.RaftEnvelope;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,10 +91,18 @@ class ReplacementTest {
     }
 
     static boolean hasVoterChange(ByteString frame) {
+        return hasEntry(frame, RaftEntry::hasVoters);
+    }
+
+    static boolean hasEntry(ByteString frame, Predicate<RaftEntry> predicate) {
+        return parseEnvelope(frame).getAppend().getEntriesList().stream().anyMatch(predicate);
+    }
+
+    /** Returns an empty envelope for a frame of another channel. */
+    static RaftEnvelope parseEnvelope(ByteString frame) {
         RaftEnvelope envelope = frame.byteAt(0) == GroupChannel.RAFT.getCode()
                 ? GroupMessages.parse(RaftEnvelope.parser(), "any", frame.substring(1))
                 : null;
-        return envelope != null
-                && envelope.getAppend().getEntriesList().stream().anyMatch(RaftEntry::hasVoters);
+        return envelope == null ? RaftEnvelope.getDefaultInstance() : envelope;
     }
 }
