@@ -30,3 +30,6 @@ An empty replica knows only the peers in its federation file. Members now report
 `SiteRecoveryTest.forksIfASnapshotIsDeclaredAlthoughThePeerHasALaterBlock` is the expected failure. Dropping the condition `hasKeptOwnDisk` from `findRemainingHistory`, while still passing a silent peer, refused that case.
 But two fault tests then failed, which allow a declaration 100 ms to take effect: `DiskDeclarationTest.haltsIfTheDiskFailsWhileItRemovesALoggedDeclaration` and
 `LostLogTest.leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted`. Ending the survey at the last answer, instead of at its next 500 ms tick, did not help. The change was left out until they are replaced.
+
+A model that tested the fixes found that no survey which starts with the declaration can meet that limit: at the simulated 20 ms, a handshake and a request take at least 100 ms. With the change, both tests pass if they wait for the effect, which takes under 200 ms.
+The change has another cost. A survey does not verify the reported certificate, so one faulty peer could then veto the declaration after an ordinary reboot, as it already can for a lost disk.

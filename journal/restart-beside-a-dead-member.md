@@ -57,3 +57,6 @@ With both, 1,365 further seeds of `RandomFaults` passed, half of them with four 
 `RecoveryKnownIssueTest.waitsForAnOperatorAfterARestartBesideADeadMember` plays both runs, and both wait. A declaration then stands in for any rule
 that resumes: it is harmless in the first run, and commits a different block at one height in the second.
 `FourReplicaRecoveryTest` plays the two runs of the group of 4 in the same way, and its `resumesAfterARestartBesideADeadMember` shows the fix.
+
+A model that tested the fix suspected a fork: two followers acknowledge the key set and are cut off before they learn of its commit, so both seem settled. They are not, because `RaftReplicatedLog` reports the key set of every
+received entry to the mesh. With that line removed, the simulation forked. `waitsIfTheTwoAnswersHaveAnUncommittedKeySet` now fails without it, and `leaderAddsNoVoterAfterItHasLoggedAKeySetThatOmitsIt` fails without the leader's guard.

@@ -68,6 +68,12 @@ organization whose third replica and uplink are down. Its inputs are equal in bo
 takes a lease from a peer, which every write would need and a recovery would wait out. A cut-off organization could then not decline an effect,
 obey a stand-down or warn its agents, so a fault inside the model would half-execute rounds, to guard against a skipped step outside it.
 
+## The step after a rollback was incomplete
+
+A model that tested the recovery fixes rolled back all three data directories, and followed the manual after the halt: it restored a block backup into one replica and ran `recover-site`.
+That was refused, with the advice to restore keys, because another replica halted again on its stored evidence and never answered. With every data directory moved away, the command passed, the lost round was `FINALIZED`,
+and the peer saw a new round finalize. The manual now lists those steps. They ran once on real processes, and have no automated test.
+
 ## What the manual advised before
 
 A backup cannot revive an organization that has lost every disk. Other organizations hold its later certificates, and to

@@ -85,9 +85,12 @@ class FourReplicaRecoveryTest {
         var isAdditionLogged = new AtomicBoolean();
         List<ByteString> delayedFrames = new ArrayList<>();
         group.getNetwork().setFrameInterceptor((sender, receiver, frame) -> {
-            isLearnerCaughtUp.compareAndSet(false, receiver.equals(added.getMachine()) && ReplacementTest.hasEntry(frame, RaftEntry::hasKeySet));
+            isLearnerCaughtUp.compareAndSet(
+                    false,
+                    receiver.equals(added.getMachine()) && ReplacementTest.hasEntry(frame, RaftEntry::hasKeySet));
             isRevertLogged.compareAndSet(
-                    false, ReplacementTest.hasEntry(frame, entry -> entry.getKeySet().getEpoch() == 2));
+                    false,
+                    ReplacementTest.hasEntry(frame, entry -> entry.getKeySet().getEpoch() == 2));
             isAdditionLogged.compareAndSet(false, ReplacementTest.hasVoterChange(frame));
             boolean isAcknowledgement = ReplacementTest.parseEnvelope(frame).hasAppendAccepted();
             // The learner's last acknowledgement arrives only after the revert, and the voters' only before it.
