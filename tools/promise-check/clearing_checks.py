@@ -83,6 +83,12 @@ def find_outcome_errors(history, round_id, outcome):
         yield f"committed_kw={outcome['committed_kw']}, but {get_total_kw(called)} of {terms['target_kw']} kW is called"
 
 
+def has_expected_grant(history: History, pledge: dict) -> bool:
+    """Since version 5, a claim that has its expected kW waits for more only until the cutoff before `decide_by`."""
+    claim = replay_claims(history, pledge["round_id"])[pledge["resource"]]
+    return is_from_version_5(history.outcomes[pledge["round_id"]]) and claim.granted_kw >= claim.expected_kw
+
+
 def may_lower_expected_kw(history: History, rival_id: str, pledge: dict) -> bool:
     """A finalization of version 4 omits what a rival intended, and what it requested once the claim no longer waits."""
     if is_from_version_5(history.outcomes[pledge["round_id"]]):
@@ -122,7 +128,8 @@ def check_right_answers(history):
     ]
     requests_by_resource = group_by(largest_requests, lambda entry: entry["request"]["resource"])
     for outcome in history.outcomes.values():
-        is_within_grace = get_waited_seconds(history, outcome) < get_grace_seconds(history, outcome)
+        grace_seconds = get_grace_seconds(history, outcome, with_decide_by=is_from_version_5(outcome))
+        is_within_grace = get_waited_seconds(history, outcome) < grace_seconds
         if outcome["status"] == "ABORTED" or is_within_grace:
             for pledge in (history.listed_pledges[each] for each in solve_available(history, outcome)[1]):
                 if not could_be_taken(history, pledge, requests_by_resource[pledge["resource"]]):
@@ -136,6 +143,8 @@ def check_right_answers(history):
         ):
             yield f"{pledge_id} is CAPACITY_TAKEN, but its capacity was free"
         outcome = history.outcomes[pledge["round_id"]]
-        grace_seconds, waited_seconds = get_grace_seconds(history, outcome), get_waited_seconds(history, outcome)
+        ends_at_cutoff = disposition == "UNCONFIRMED" and has_expected_grant(history, pledge)
+        grace_seconds = get_grace_seconds(history, outcome, with_decide_by=ends_at_cutoff)
+        waited_seconds = get_waited_seconds(history, outcome)
         if disposition == "UNCONFIRMED" and waited_seconds < grace_seconds:
             yield f"{pledge_id} is UNCONFIRMED after {waited_seconds} s of a grace of {grace_seconds} s"

@@ -107,7 +107,6 @@ def get_closing_millis(
 
 def get_grace_seconds(history: "History", outcome: dict, *, with_decide_by: bool = False) -> float:
     """Returns how long the first attempt waits for shared votes, or `with_decide_by` for a capped round's firm ones."""
-    with_decide_by = with_decide_by or is_from_version_5(outcome)
     terms = history.round_terms[outcome["id"]]
     grace_seconds = float(terms.get("grace", "PT3S")[2:-1])
     if outcome.get("rules_version", 1) < DELIVERY_MARGIN_VERSION:

@@ -167,7 +167,9 @@ final class ClosingModel {
 
     boolean hasGrantWaitEnded(HomeClaim claim) {
         return graceElapsed
-                || (round.blockVersion.includesVersion5() && claim.isAnswered && isPastCutoff(getLimitMillis()));
+                || (round.blockVersion.includesVersion5()
+                        && claim.grantedKw >= claim.expectedKw
+                        && isPastCutoff(getLimitMillis()));
     }
 
     private boolean isPastCutoff(long limitMillis) {
@@ -192,10 +194,7 @@ final class ClosingModel {
         }
         if (request.getSequence() != claim.sequence + 1
                 || request.getKeepKw() > Math.min(claim.grantedKw, request.getRequestedKw())
-                || request.getIntendedKw()
-                        > (round.terms.getCapKw() == 0 && !round.blockVersion.includesVersion5()
-                                ? request.getKeepKw()
-                                : 0)
+                || request.getIntendedKw() > (round.terms.getCapKw() == 0 ? request.getKeepKw() : 0)
                 || (parked && request.getRequestedKw() > 0)) {
             violations.add(
                     GRANTS,
@@ -216,7 +215,6 @@ final class ClosingModel {
                     leadMillis);
         }
         claim.sequence = request.getSequence();
-        claim.isAnswered = false;
         claim.grantedKw = Math.min(claim.grantedKw, request.getKeepKw());
     }
 
@@ -231,7 +229,6 @@ final class ClosingModel {
                     GRANTS, "round %s took %s from %s, which answers no request", round.id, Json.print(report), sender);
         } else if (report.getSequence() == claim.sequence) {
             claim.grantedKw = report.getGrantedKw();
-            claim.isAnswered = true;
             if (!report.getEarly()) {
                 claim.expectedKw = report.getExpectedKw();
                 claim.attainableKw = report.getAttainableKw();

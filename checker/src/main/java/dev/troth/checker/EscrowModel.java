@@ -245,7 +245,9 @@ final class EscrowModel {
             claim(event.getPledgeName(), pledge, Math.max(0, pledge.kw - replacedKw));
         } else if (round != null && round.version.includesVersion4()) {
             pledge.claim = pledge.resource.claims.computeIfAbsent(
-                    pledge.roundId, roundId -> new LocalClaim(roundId, pledge.resource, pledge.window));
+                    pledge.roundId,
+                    roundId ->
+                            new LocalClaim(roundId, pledge.resource, pledge.window, round.terms.getDeadlineMillis()));
             pledge.claim.pledges.add(pledge);
         }
     }

@@ -156,7 +156,7 @@ final class GrantModel {
                         ? resource.fitsBeside(
                                 claim,
                                 unexpectedKw,
-                                rival -> honoursIntents ? rival.request.getIntendedKw() : 0,
+                                rival -> honoursIntents || rival.precedes(claim) ? rival.request.getIntendedKw() : 0,
                                 _ -> 0)
                         : resource.fitsBeside(claim, unexpectedKw, rival -> rival.demandedKw, rival -> rival.kw))) {
             reportEstimate(claim, "expected_kw", report.getExpectedKw(), unexpectedKw);

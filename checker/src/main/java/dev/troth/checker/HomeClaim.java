@@ -9,9 +9,6 @@ final class HomeClaim {
     final String ownerId;
     final List<HomePledge> pledges = new ArrayList<>(1);
     int sequence;
-    /** Whether the latest request has a report. */
-    boolean isAnswered;
-
     long grantedKw;
     long expectedKw = Long.MAX_VALUE;
     long attainableKw = Long.MAX_VALUE;

@@ -14,6 +14,7 @@ final class LocalClaim {
     final String roundId;
     final ResourceModel resource;
     final Window window;
+    private final long deadlineMillis;
     final List<LocalPledge> pledges = new ArrayList<>(1);
 
     GrantRequest request = GrantRequest.getDefaultInstance();
@@ -31,10 +32,17 @@ final class LocalClaim {
     /** What the outcome may still commit of the grant that it ended. */
     long committableKw;
 
-    LocalClaim(String roundId, ResourceModel resource, Window window) {
+    LocalClaim(String roundId, ResourceModel resource, Window window, long deadlineMillis) {
         this.roundId = roundId;
         this.resource = resource;
         this.window = window;
+        this.deadlineMillis = deadlineMillis;
+    }
+
+    boolean precedes(LocalClaim other) {
+        return deadlineMillis == other.deadlineMillis
+                ? roundId.compareTo(other.roundId) < 0
+                : deadlineMillis < other.deadlineMillis;
     }
 
     void setAmounts(long newGrantedKw, long newDeclinedKw) {

@@ -116,10 +116,6 @@ final class Claim {
         return keepKw < grantedKw;
     }
 
-    boolean isUnanswered() {
-        return unanswered;
-    }
-
     boolean isWaiting() {
         return waiting;
     }

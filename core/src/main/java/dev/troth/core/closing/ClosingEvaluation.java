@@ -125,15 +125,17 @@ public final class ClosingEvaluation {
         return !awaitsGrants() && !awaitsMeritOrder(state.getAttemptStartMillis());
     }
 
-    /** A wait for a rival ends before {@code decide_by}, so a chain behind a stalled round expires no round that meets its target. */
+    /**
+     * An intent can end, so since version 5 the round also waits for kW that it can attain but does not expect. That wait ends
+     * at the cutoff, or every round of a chain behind a stalled one would expire at {@code decide_by}.
+     */
     private boolean awaitsGrants() {
-        if (!home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS)) {
-            return claims.stream().anyMatch(claim -> !claim.isComplete(neededKw[claim.index]));
-        }
-        boolean awaitsRivals = home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis());
+        boolean awaitsAttainable = home.blockRules().has(Feature.ADVISORY_INTENTS)
+                && home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis());
         return claims.stream()
-                .filter(claim -> awaitsRivals || claim.isUnanswered())
-                .anyMatch(claim -> claim.getGrantedKw() < Math.min(claim.getAttainableKw(), neededKw[claim.index]));
+                .anyMatch(claim -> awaitsAttainable
+                        ? claim.getGrantedKw() < Math.min(claim.getAttainableKw(), neededKw[claim.index])
+                        : !claim.isComplete(neededKw[claim.index]));
     }
 
     /** A capped round waits for every owner that may answer in time, or it would call pledges in the order of the answers. */
@@ -167,10 +169,9 @@ public final class ClosingEvaluation {
         return awaitsAnswer ? null : decision;
     }
 
-    /** In version 4, an intent lets rivals proceed while this round waits for other claims. A cap or a recall could remove any member. */
+    /** An intent lets rivals proceed while this round waits for other claims. A cap or a recall could remove any member. */
     private long[] computeIntents(Selector.Result granted) {
         boolean statesIntent = granted.meetsTarget()
-                && !home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS)
                 && round.getTerms().getCapKw() == 0
                 && claims.stream().anyMatch(Claim::isContended)
                 && claims.stream().noneMatch(Claim::isRecalled);

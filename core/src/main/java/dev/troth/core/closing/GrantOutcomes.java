@@ -57,7 +57,7 @@ public final class GrantOutcomes {
                         .applyCap(selected, fresh, home.searchSteps())
                 : CappedSelection.applyCap(round, selected, fresh, home);
         ToLongFunction<Claim> limitKw =
-                home.blockRules().has(Feature.GRANTS_WITHOUT_INTENTS) ? Claim::getAttainableKw : Claim::getExpectedKw;
+                home.blockRules().has(Feature.ADVISORY_INTENTS) ? Claim::getAttainableKw : Claim::getExpectedKw;
         return new GrantOutcomes(round, capped.selected().members(), limitKw).buildFinalization(capped, fresh, home);
     }
 

@@ -72,14 +72,14 @@ final class GrantPass {
         /** What the capacity currently counts as locked for this claim. */
         long enteredKw;
 
-        Claim(Grant grant, @Nullable SharedClaim pledges, long nowMillis, boolean hasTimeout, boolean honoursIntent) {
+        Claim(Grant grant, @Nullable SharedClaim pledges, long nowMillis, boolean hasTimeout) {
             this.grant = grant;
             window = grant.getWindow();
             declinedKw = grant.getDeclinedKw();
             isRecallOverdue = grant.isRecallOverdue() || (hasTimeout && grant.isRecalled());
             // A home that does not answer gets nothing more.
             requestedKw = isRecallOverdue ? grant.getGrantedKw() : grant.getRequestedKw(nowMillis);
-            intendedKw = Math.max(honoursIntent ? grant.getRequest().getIntendedKw() : 0, declinedKw);
+            intendedKw = Math.max(grant.getRequest().getIntendedKw(), declinedKw);
             smallestKw = pledges == null ? 0 : pledges.getSmallestKw();
             totalKw = pledges == null ? 0 : pledges.sharedKw;
             grantedKw = grant.getGrantedKw();
@@ -107,7 +107,9 @@ final class GrantPass {
     /** By priority. */
     private final List<Demand> lockDemands = new ArrayList<>(0);
 
+    /** Whether an intent also precedes the earlier claims, and names its round as a taker. */
     private final boolean honoursIntents;
+
     private final List<Claim> claims;
     private final long nowMillis;
     private final boolean awaitsRequests;
@@ -127,7 +129,7 @@ final class GrantPass {
         lockRequests = resource.hasLockRequests() ? resource.getLockQueue().listRequests() : List.of();
         this.nowMillis = nowMillis;
         awaitsRequests = rules.has(Feature.MERGED_PRIORITY);
-        honoursIntents = !rules.has(Feature.GRANTS_WITHOUT_INTENTS);
+        honoursIntents = !rules.has(Feature.ADVISORY_INTENTS);
         if (resource.hasLockRequests() && rules.has(Feature.MERGED_PRIORITY)) {
             lockRequests.stream()
                     .flatMap(requests -> requests.waiters.stream())
@@ -148,7 +150,7 @@ final class GrantPass {
         for (Grant grant : grants) {
             SharedClaim pledges = grant.getClaim();
             pledgeCount += pledges == null ? 0 : pledges.pledgeCount;
-            claims.add(new Claim(grant, pledges, nowMillis, hasTimeout, honoursIntents));
+            claims.add(new Claim(grant, pledges, nowMillis, hasTimeout));
         }
     }
 
@@ -206,7 +208,22 @@ final class GrantPass {
 
     private void computeEstimates() {
         computeFreeAmounts(claim -> claim.declinedKw, (claim, kw) -> claim.attainableKw = kw);
-        computeFreeAmounts(claim -> claim.intendedKw, (claim, kw) -> claim.expectedKw = kw);
+        if (honoursIntents) {
+            computeFreeAmounts(claim -> claim.intendedKw, (claim, kw) -> claim.expectedKw = kw);
+        } else {
+            computeExpectedByPriority();
+        }
+    }
+
+    /** Only later claims count an intent, so it prevents no recall. A round that needs those kW parks and releases its grants. */
+    private void computeExpectedByPriority() {
+        claims.forEach(claim -> addTakenKw(claim, claim.declinedKw));
+        for (Claim claim : claims) {
+            addTakenKw(claim, -claim.declinedKw);
+            claim.expectedKw = claim.normalizeKw(capacity.getAttainableKw(claim.window));
+            addTakenKw(claim, claim.intendedKw);
+        }
+        claims.forEach(claim -> addTakenKw(claim, -claim.intendedKw));
     }
 
     /** Gives {@code consumer} what each claim can use beside the {@code takenKw} of the others. */
@@ -223,7 +240,7 @@ final class GrantPass {
     private void computeShares() {
         WindowUnion demanded = new WindowUnion();
         int demandCount = 0;
-        claims.forEach(claim -> enterKw(claim, claim.intendedKw));
+        claims.forEach(claim -> enterKw(claim, honoursIntents ? claim.intendedKw : 0));
         for (Claim claim : claims) {
             while (demandCount < lockDemands.size()
                     && lockDemands.get(demandCount).precedes(claim)) {

@@ -221,8 +221,8 @@ public enum Feature {
     DISCARDED_ENERGY_OVERDRAWS(3),
     /** A firm pledge leaves room for every set of a round's shared pledges that fits, in whichever order they arrived. */
     PROTECTED_SUBSETS(5),
-    /** No intent is stated or honoured, and only capacity that is not attainable makes a pledge CAPACITY_TAKEN. */
-    GRANTS_WITHOUT_INTENTS(5),
+    /** An intent prevents no recall, and only capacity that is not attainable makes a pledge CAPACITY_TAKEN. */
+    ADVISORY_INTENTS(5),
     /** The rounds of a chain yield only if one of them could otherwise reach its limit. */
     YIELDS_ONLY_NEAR_LIMIT(5),
     /** Locks and grants have one order of priority. */

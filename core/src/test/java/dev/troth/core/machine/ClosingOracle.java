@@ -48,7 +48,6 @@ final class ClosingOracle {
         final NavigableMap<Long, Long> countedKw = new TreeMap<>(Map.of(0L, 0L));
 
         int sequence;
-        boolean isAnswered;
         long keepKw;
         long expectedKw = Long.MAX_VALUE;
         long attainableKw = Long.MAX_VALUE;
@@ -153,7 +152,6 @@ final class ClosingOracle {
         for (GrantRequest request : event.getGrantsRequested().getRequestsList()) {
             ClaimModel claim = getClaim(request.getResource());
             claim.sequence = request.getSequence();
-            claim.isAnswered = false;
             claim.keepKw = request.getKeepKw();
             claim.countedKw.put(federationMillis, request.getKeepKw());
         }
@@ -163,7 +161,6 @@ final class ClosingOracle {
             if (report.getSequence() == claim.sequence) {
                 claim.countedKw.put(federationMillis, report.getGrantedKw());
                 claim.keepKw = report.getKeepKw();
-                claim.isAnswered = true;
                 if (!report.getEarly()) {
                     claim.expectedKw = report.getExpectedKw();
                     claim.attainableKw = report.getAttainableKw();
@@ -217,7 +214,8 @@ final class ClosingOracle {
                     .as(describeCheck("JUSTIFIED_PARKING", block))
                     .isEmpty();
         } else if (isGraceElapsed
-                || (isPastVersion5Cutoff(block) && claims.values().stream().allMatch(claim -> claim.isAnswered))
+                || (isPastVersion5Cutoff(block)
+                        && claims.keySet().stream().allMatch(id -> getGrantedKw(id) >= getClaim(id).expectedKw))
                 || block.timeMillis() >= getCutoffMillis(attemptStartMillis, deliveryLimitMillis)) {
             BitSet fresh = filterFresh(active, block);
             boolean mayAwaitAnswers = block.timeMillis() >= deliveryLimitMillis - ACTIVATION_MARGIN_MILLIS
@@ -272,10 +270,11 @@ final class ClosingOracle {
             search.sumClaims(search.solveFitting(active, id -> getClaim(id).attainableKw))
                     .forEach((resourceId, neededKw) -> assertThat(getGrantedKw(resourceId))
                             .as(describeCheck("FULL_GRACE for " + resourceId, block))
-                            .isGreaterThanOrEqualTo(
-                                    isPastVersion5Cutoff(block) && getClaim(resourceId).isAnswered
-                                            ? 0
-                                            : Math.min(neededKw, getAwaitedKw(resourceId, block))));
+                            .isGreaterThanOrEqualTo(Math.min(
+                                    neededKw,
+                                    isPastVersion5Cutoff(block)
+                                            ? getClaim(resourceId).expectedKw
+                                            : getAwaitedKw(resourceId, block))));
         }
         if (!decided.getSearchLimited()) {
             assertThat(search.listFittingSets(active, this::getGrantedKw))

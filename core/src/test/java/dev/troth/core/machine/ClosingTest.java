@@ -358,8 +358,8 @@ class ClosingTest extends Scenario {
             submitAccepted(roundIds.get(index), "right" + index, createShared("east:link" + (index + 1), 40));
         }
 
-        // Precommits and intents take two round trips. Without them, each round takes a report and a probe.
-        federation.runUntil(DEADLINE + (statesIntentOrPrecommits() ? 150 : roundIds.size() * 140L));
+        // Before version 5 the chain takes two round trips. Since then each round takes a report and a probe.
+        federation.runUntil(DEADLINE + (initialRules.has(Feature.ADVISORY_INTENTS) ? roundIds.size() * 140L : 150));
 
         assertThat(roundIds).allMatch(roundId -> getRound(roundId).getStatus() == ROUND_STATUS_FINALIZED);
         assertThat(getRound("home:r29").getPledgesList())
@@ -384,7 +384,6 @@ class ClosingTest extends Scenario {
 
     @Test
     void expiresAtDecideByWhileItAwaitsASharedPledge() {
-        assumeTrue(statesIntentOrPrecommits());
         openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
 
         federation.runUntil(DEADLINE + 1_200);
@@ -395,7 +394,7 @@ class ClosingTest extends Scenario {
 
     @Test
     void parksARivalOfAnIntentUntilTheRoundIsCancelled() {
-        assumeTrue(initialRules == Rules.VERSION_4);
+        assumeTrue(usesGrants());
         openRoundsBehindAStalledOne(createRoundTerms(40));
         assertThat(hasRoundEvent("home:second", event -> hasRequest(event, request -> request.getIntendedKw() == 40)))
                 .isTrue();
@@ -455,10 +454,6 @@ class ClosingTest extends Scenario {
     }
 
     /** The second round locks west's plant and queues behind the first for east's. The third needs west's plant. */
-    private boolean statesIntentOrPrecommits() {
-        return !initialRules.has(Feature.GRANTS_WITHOUT_INTENTS);
-    }
-
     private void openRoundsBehindAStalledOne(RoundTerms.Builder secondTerms) {
         openRound("home:first", createRoundTerms(80));
         openRound("home:second", secondTerms);

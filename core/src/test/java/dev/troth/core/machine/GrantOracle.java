@@ -157,7 +157,7 @@ final class GrantOracle {
                 .sorted(Comparator.<GrantModel>comparingLong(grant -> grant.terms.getDeadlineMillis())
                         .thenComparing(grant -> grant.roundId))
                 .toList();
-        byPriority.forEach(grant -> grant.shareKw = getIntendedKw(grant));
+        byPriority.forEach(grant -> grant.shareKw = isVersion5 ? 0 : grant.request.getIntendedKw());
         List<Load> demands = new ArrayList<>();
         for (GrantModel grant : byPriority) {
             grant.requestedKw =
@@ -182,17 +182,18 @@ final class GrantOracle {
     }
 
     private boolean precedes(PledgeModel pledge, GrantModel grant) {
-        int order = Long.compare(termsByRound.get(pledge.roundId).getDeadlineMillis(), grant.terms.getDeadlineMillis());
-        return !isVersion5 || (order == 0 ? pledge.roundId.compareTo(grant.roundId) : order) < 0;
+        return precedes(pledge.roundId, grant);
+    }
+
+    /** Before version 5, every lock and every intent precedes {@code grant}. */
+    private boolean precedes(String roundId, GrantModel grant) {
+        int order = Long.compare(termsByRound.get(roundId).getDeadlineMillis(), grant.terms.getDeadlineMillis());
+        return !isVersion5 || (order == 0 ? roundId.compareTo(grant.roundId) : order) < 0;
     }
 
     private boolean isRequestAwaited(PledgeModel pledge, long timeMillis) {
         long elapsedMillis = timeMillis - termsByRound.get(pledge.roundId).getDeadlineMillis();
         return isVersion5 && !liveByRound.containsKey(pledge.roundId) && elapsedMillis >= -1_000 && elapsedMillis < 250;
-    }
-
-    private long getIntendedKw(GrantModel grant) {
-        return isVersion5 ? 0 : grant.request.getIntendedKw();
     }
 
     private boolean competesWith(GrantModel grant, Load load) {
@@ -230,7 +231,12 @@ final class GrantOracle {
     }
 
     private long getExpectedKw(GrantModel grant) {
-        return normalizeKw(grant, getFreeKw(grant, PledgeModel::getTakenKw, this::getIntendedKw));
+        return normalizeKw(
+                grant,
+                getFreeKw(
+                        grant,
+                        PledgeModel::getTakenKw,
+                        other -> precedes(other.roundId, grant) ? other.request.getIntendedKw() : 0));
     }
 
     private long normalizeKw(GrantModel grant, long kw) {

@@ -79,19 +79,63 @@ class GrantPriorityTest extends Scenario {
     }
 
     @Test
-    void finalizesEveryRoundOfAChainBehindAStalledRoundBeforeDecideBy() {
+    void finalizesAChainBehindTheRivalOfAStalledRoundBeforeDecideBy() {
         List<String> roundIds =
                 openChain(20, /* alternatesHomes= */ false, createRoundTerms(10).setDecideByMillis(DEADLINE + 1_000));
         openRound("home:a-stalled", createRoundTerms(20));
         putResources(10, "west:factory");
         submitAccepted("home:a-stalled", "factory", createFirm("west:factory", 10));
-        submitAccepted("home:a-stalled", "stalled", createShared("east:r0", 10));
+        putResources(10, "east:pump");
+        submitAccepted("home:a-stalled", "stalled", createShared("east:pump", 10));
+        openRound("home:b-rival", createRoundTerms(10));
+        submitAccepted("home:b-rival", "rival-pump", createShared("east:pump", 10));
+        submitAccepted("home:b-rival", "rival", createShared("east:r0", 10));
         federation.pause("west", DEADLINE + 6_000);
 
         federation.runUntil(DEADLINE + 1_000);
 
         assertThat(roundIds).allMatch(id -> getRound(id).getStatus() == ROUND_STATUS_FINALIZED);
         assertThat(getPledge("east:a0").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
+    }
+
+    @Test
+    void commitsAPledgeWhoseStalledRivalIsCancelledAfterTheCutoffButWithinGrace() {
+        putResources(10, BATTERY, "east:plant", "west:factory");
+        openRound("home:a-stalled", createRoundTerms(20).setGraceMillis(30_000));
+        openRound("home:later", createRoundTerms(10).setDecideByMillis(DEADLINE + 4_000));
+        submitAccepted("home:a-stalled", "factory", createFirm("west:factory", 10));
+        submitAccepted("home:a-stalled", "stalled", createShared(BATTERY, 10));
+        submitAccepted("home:later", "later-battery", createShared(BATTERY, 10));
+        submitAccepted("home:later", "plant", createFirm("east:plant", 10));
+        federation.pause("west", DEADLINE + 6_000);
+        federation.runUntil(DEADLINE + 2_500);
+
+        federation.execute("home", OPERATOR, createCancel("home:a-stalled"));
+        federation.runUntil(DEADLINE + 4_000);
+
+        assertThat(getPledge("east:later-battery").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    /** Round c needs what round b intends to commit, and must not keep the resource of round d while b waits. */
+    @Test
+    void finalizesARoundThatIsThreeLinksBehindAStalledRoundBeforeDecideBy() {
+        putResources(10, "east:r1", "east:r2", "east:r3", "west:factory");
+        openRound("home:a", createRoundTerms(20));
+        openRound("home:b", createRoundTerms(10));
+        openRound("home:c", createRoundTerms(20));
+        openRound("home:d", createRoundTerms(10).setDecideByMillis(DEADLINE + 1_000));
+        submitAccepted("home:a", "factory", createFirm("west:factory", 10));
+        submitAccepted("home:a", "a1", createShared("east:r1", 10));
+        submitAccepted("home:b", "b1", createShared("east:r1", 10));
+        submitAccepted("home:b", "b2", createShared("east:r2", 10));
+        submitAccepted("home:c", "c2", createShared("east:r2", 10));
+        submitAccepted("home:c", "c3", createShared("east:r3", 10));
+        submitAccepted("home:d", "d3", createShared("east:r3", 10));
+        federation.pause("west", DEADLINE + 6_000);
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getRound("home:d").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
     @Test

@@ -84,7 +84,7 @@ class RandomClosingTest {
 
     private static void checkSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
         assertThat(observeSeeds(seedCount, createWorkload))
-                .containsAll(EnumSet.complementOf(EnumSet.of(Coverage.INTENT)))
+                .containsAll(EnumSet.allOf(Coverage.class))
                 .containsAll(EnumSet.allOf(Rules.class))
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.range(DISPOSITION_COMMITTED, DISPOSITION_DECLINED))
