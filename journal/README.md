@@ -33,9 +33,9 @@
 [admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md), [departure-waits-for-uncommitted-window](departure-waits-for-uncommitted-window.md),
 [device-fleets](device-fleets.md), [discarded-energy-locks](discarded-energy-locks.md), [empty-grant-blocks-deletion](empty-grant-blocks-deletion.md),
 [energy-history](energy-history.md), [escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [final-refusal-beside-grants](final-refusal-beside-grants.md),
-[firm-pledge-displaces-shared-pledge](firm-pledge-displaces-shared-pledge.md), [grants](grants.md), [resource-ceiling](resource-ceiling.md),
-[resource-view-contradicts-write](resource-view-contradicts-write.md), [retirement](retirement.md), [stale-admin-put](stale-admin-put.md),
-[unused-budget-blocks-round](unused-budget-blocks-round.md)
+[firm-pledge-displaces-shared-pledge](firm-pledge-displaces-shared-pledge.md), [grants](grants.md), [partly-delivered-outcome](partly-delivered-outcome.md),
+[resource-ceiling](resource-ceiling.md), [resource-view-contradicts-write](resource-view-contradicts-write.md), [retirement](retirement.md),
+[stale-admin-put](stale-admin-put.md), [unused-budget-blocks-round](unused-budget-blocks-round.md)
 
 ## Effects and notices
 
