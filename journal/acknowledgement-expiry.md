@@ -31,10 +31,18 @@ An expiry that is still in force at the window's end is permanent, so the round'
 
 ## What it does not cover
 
-A single runner that dies is still "a plant that fails without declining". It starts without a request, and may serve thousands of effects of one window. A renewal for each would take longer than the validity, and warn of healthy plants.
+A single runner that dies [in the last 15 s before the start](runner-dies-before-start.md), or in the window, is still "a plant that fails without declining". It may serve thousands of effects of one window. A renewal for each would take longer than the validity, and warn of healthy plants.
 That needs one renewal for each agent instead of each effect, which is a new request, and was not attempted. A pair already sends a request for each effect at the start. Any agent can send `valid_for` itself.
 
+An owner sends no report to a home of version 4, and reports only changes. So an expiry that precedes the home's upgrade warns nobody afterwards either.
+`neverReportsAnExpiryThatPrecedesTheUpgradeOfTheHome` shows that. A fix needs the owner to keep its unreported expiries until the home certifies version 5, and was not attempted.
+
 The warning of an unclaimed effect follows the start by the home's delay of 0.1 s and its delivery. It cannot precede the start, because the claim is due 5 s before it, and a failover may delay it.
+
+## A claim from before the upgrade never expired
+
+A model that tested this fix upgraded both organizations during a window, and then killed a claimant. Its effect from after the owner's upgrade warned. Its effect from before stayed assured, because the runner scheduled no renewal under version 4.
+A claimant now reads the status every 30 s until version 5 is active, and then renews. `pair-across-activation` fails without that.
 
 ## Tests
 
@@ -50,5 +58,5 @@ The checker cannot see a command's result. It counts each acknowledgement of an 
 - Argued: one command for each claimed effect every 5 s, and every 30 s from 8 minutes on. A runner sends at most 10 a second. 50,000 claimed effects over 60 organizations take 167 commands/s at each, falling to 28.
 - 320 bytes are charged for each timer. A timely renewal logs no event and sends no message.
 - A claimant that cannot reach its organization for over 10 s can warn the dependents although its device runs.
-- Under rules version 4, a pair reads the status before each acknowledgement, to notice the activation.
+- Under rules version 4, a pair reads the status before each acknowledgement, and every 30 s for each claimed effect, to notice the activation.
 - Format: one request field, one message, one event each of a resource and a round, and one table. An auditor of 0.4.0 cannot read them.

@@ -10,7 +10,7 @@ A dependent plant ran the whole window without a warning, and the effect stayed 
 **Fix.** It has two parts, because a decline comes too late for the dependents.
 
 - An entry whose pledge has no response is stored as `ACKNOWLEDGING` before the request. If its window ends in that phase, the runner declines the effect. A restart in an outage omits it from `onResume`.
-- From rules version 5, that first acknowledgement [expires](acknowledgement-expiry.md) at the start, or after 5 s if that is later. The runner stores `SCHEDULED`, and repeats it without `valid_for`.
+- From rules version 5, that first acknowledgement [expires](acknowledgement-expiry.md) at the start, or after 5 s if that is later. The runner stores `SCHEDULED`, and [later](runner-dies-before-start.md) repeats it without `valid_for`.
   If the first response is lost, the home warns at the start. If the second is lost, the device starts.
 
 | Rejected option | Reason |
@@ -22,3 +22,7 @@ A dependent plant ran the whole window without a warning, and the effect stayed 
 
 **Cost.** Argued: one more write of the file and one more logged command for each effect. Under rules version 4, a status read takes the command's place, and the dependents learn only after the window.
 A link that fails between the two requests warns the dependents although the device runs. If the file can be neither replaced nor deleted after it has stored `ACKNOWLEDGING`, a restart after the window declines a delivered effect.
+`RunnerScenarioTest.declinesADeliveredEffectAfterItsFileBecameReadOnly` shows that. Requiring `acknowledgement_expired` for the decline would omit it under version 4, and for an acknowledgement of the window's last 5 s.
+
+**The same fault without a file.** A model that tested this fix found that a runner without its file acknowledged an already acknowledged effect for good, although a lost response starts nothing there either.
+Each acknowledgement of an effect that is not `SCHEDULED` now expires. The scenario is `lost-acknowledgement-response-without-file`.

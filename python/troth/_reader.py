@@ -30,8 +30,8 @@ _RENEWAL_MILLIS_PER_EFFECT = 100
 _VALIDITY_MARGIN_MILLIS = 5_000
 # Of a single runner's first acknowledgement, which its second request replaces.
 _PROVISIONAL_VALIDITY_MILLIS = 5_000
-# Precedes every monotonic time.
-_AT_ONCE_MILLIS = -(2**62)
+# That request precedes the start by this time, and by _RENEWAL_MILLIS_PER_EFFECT for each other effect.
+_CONFIRMATION_LEAD_MILLIS = 15_000
 _CLAIM_RULES_VERSION = 4
 _EXPIRY_RULES_VERSION = 5
 
@@ -83,6 +83,7 @@ class EffectReader:
             self._host.sleep(_get_retry_interval_millis(error))
 
     def _resume_effects(self) -> None:
+        self._rules_version = 0  # A site recovery can restore an earlier version.
         if self._instance:
             self._read_rules_version()
         effects: list[Effect] = []
@@ -163,6 +164,8 @@ class EffectReader:
             return delay_millis
         if entry.phase is Phase.SCHEDULED and entry.renewal_millis:
             return max(delay_millis, entry.renewal_millis - self._host.get_monotonic_millis())
+        if entry.phase is Phase.SCHEDULED and entry.confirmation_millis:
+            return max(delay_millis, entry.confirmation_millis - self._host.get_wall_millis())
         if entry.phase is Phase.UNCLAIMED:
             return max(delay_millis, entry.start_millis - _CLAIM_LEAD_MILLIS - self._host.get_wall_millis())
         return _FEED_WAIT_MILLIS
@@ -186,7 +189,7 @@ class EffectReader:
         """A failure concerns only this entry, and leaves its timers as they are."""
         try:
             if entry.phase is Phase.SCHEDULED and entry.is_verified:
-                self._acknowledge_effect(entry, self._instance)
+                self._renew_acknowledgement(entry)
             elif entry.is_live:
                 self._verify_effect(entry)
             elif entry.phase is Phase.DECLINING:
@@ -226,6 +229,15 @@ class EffectReader:
             self._schedule.save_state()
         self._acknowledge_effect(entry, self._instance if claimant or self._is_claim_due(entry) else "")
 
+    def _renew_acknowledgement(self, entry: Entry) -> None:
+        """A claim of rules version 4 does not expire, so its first renewal awaits the activation of version 5."""
+        if self._instance and self._rules_version < _EXPIRY_RULES_VERSION:
+            self._read_rules_version()
+            if self._rules_version < _EXPIRY_RULES_VERSION:
+                entry.renewal_millis = self._host.get_monotonic_millis() + _MAX_RENEWAL_INTERVAL_MILLIS
+                return
+        self._acknowledge_effect(entry, self._instance)
+
     def _is_claim_due(self, entry: Entry) -> bool:
         return entry.start_millis - _CLAIM_LEAD_MILLIS <= self._host.get_wall_millis()
 
@@ -238,13 +250,21 @@ class EffectReader:
             min(backoff_millis, _MAX_RENEWAL_INTERVAL_MILLIS),
         )
 
+    def _compute_confirmation_millis(self, entry: Entry) -> int:
+        """Returns the wall time of a single runner's final acknowledgement, or 0 if the next one is final."""
+        if self._rules_version < _EXPIRY_RULES_VERSION or (entry.phase is Phase.SCHEDULED and entry.is_verified):
+            return 0
+        effect_count = sum(other.is_live for other in self._schedule.list_entries())
+        due_millis = entry.start_millis - _CONFIRMATION_LEAD_MILLIS - _RENEWAL_MILLIS_PER_EFFECT * (effect_count - 1)
+        # In any other phase, the effect does not start if the response is lost.
+        return 0 if entry.phase is Phase.SCHEDULED and due_millis <= self._host.get_wall_millis() else due_millis
+
     def _acknowledge_effect(self, entry: Entry, claimant: str) -> None:
         self._schedule.require_open()
-        valid_for_millis = renewal_millis = 0
+        valid_for_millis = renewal_millis = confirmation_millis = 0
         if not self._instance:
-            # If the response is lost, the effect does not start. So only a second request makes this one permanent.
-            if self._rules_version >= _EXPIRY_RULES_VERSION and entry.phase is Phase.ACKNOWLEDGING:
-                valid_for_millis, renewal_millis = _PROVISIONAL_VALIDITY_MILLIS, _AT_ONCE_MILLIS
+            confirmation_millis = self._compute_confirmation_millis(entry)
+            valid_for_millis = _PROVISIONAL_VALIDITY_MILLIS if confirmation_millis else 0
         elif self._rules_version >= _EXPIRY_RULES_VERSION and not claimant:
             # More than this time remains, so the acknowledgement expires at the start.
             valid_for_millis = _CLAIM_LEAD_MILLIS
@@ -252,6 +272,8 @@ class EffectReader:
             interval_millis = self._compute_renewal_interval_millis(entry)
             valid_for_millis = 2 * interval_millis + _VALIDITY_MARGIN_MILLIS
             renewal_millis = self._host.get_monotonic_millis() + interval_millis
+        else:
+            renewal_millis = self._host.get_monotonic_millis() + _MAX_RENEWAL_INTERVAL_MILLIS
         try:
             pledge = self._client.respond_to_effect(entry.id, "ACKNOWLEDGED", "", claimant, valid_for_millis / 1000)
         except ApiError as error:
@@ -263,7 +285,7 @@ class EffectReader:
             else:
                 self._schedule.remove_entry(entry)
             return
-        entry.renewal_millis = renewal_millis
+        entry.renewal_millis, entry.confirmation_millis = renewal_millis, confirmation_millis
         if self._apply_pledge(entry, pledge):
             self._schedule.set_phase(entry, Phase.SCHEDULED if claimant == self._instance else Phase.UNCLAIMED)
 

@@ -40,7 +40,8 @@ class Entry:
     start_attempt_count: int = 0
     next_start_millis: int = 0
     next_request_millis: int = 0
-    renewal_millis: int = 0  # When a claim's acknowledgement is to be renewed, or 0 if it does not expire.
+    renewal_millis: int = 0  # When a claim's acknowledgement is to be renewed, or 0 in a single runner.
+    confirmation_millis: int = 0  # The wall time of a single runner's final acknowledgement, or 0 if none is due.
 
     def __post_init__(self) -> None:
         self.id = self.effect["id"]

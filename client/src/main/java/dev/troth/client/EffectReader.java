@@ -57,8 +57,8 @@ final class EffectReader {
 
     /** Of a single runner's first acknowledgement, which its second request replaces. */
     private static final long PROVISIONAL_VALIDITY_MILLIS = 5_000;
-    /** Precedes every monotonic time. */
-    private static final long AT_ONCE_MILLIS = Long.MIN_VALUE / 2;
+    /** That request precedes the start by this time, and by {@link #RENEWAL_MILLIS_PER_EFFECT} for each other effect. */
+    private static final long CONFIRMATION_LEAD_MILLIS = 15_000;
 
     private static final int CLAIM_RULES_VERSION = 4;
     private static final int EXPIRY_RULES_VERSION = 5;
@@ -143,6 +143,8 @@ final class EffectReader {
     }
 
     private void resumeEffects() {
+        // A site recovery can restore an earlier version.
+        rulesVersion = 0;
         if (!instance.isEmpty()) {
             readRulesVersion();
         }
@@ -241,6 +243,9 @@ final class EffectReader {
         if (entry.phase == Phase.SCHEDULED && entry.renewalMillis != 0) {
             return Math.max(delayMillis, entry.renewalMillis - host.getMonotonicMillis());
         }
+        if (entry.phase == Phase.SCHEDULED && entry.confirmationMillis != 0) {
+            return Math.max(delayMillis, entry.confirmationMillis - host.getWallMillis());
+        }
         return entry.phase == Phase.UNCLAIMED
                 ? Math.max(delayMillis, entry.getStartMillis() - CLAIM_LEAD_MILLIS - host.getWallMillis())
                 : FEED_WAIT_MILLIS;
@@ -272,7 +277,7 @@ final class EffectReader {
     private void handleEntry(Entry entry) {
         try {
             if (entry.phase == Phase.SCHEDULED && entry.isVerified) {
-                acknowledgeEffect(entry, instance);
+                renewAcknowledgement(entry);
             } else if (entry.isLive()) {
                 verifyEffect(entry);
             } else if (entry.phase == Phase.DECLINING) {
@@ -326,6 +331,18 @@ final class EffectReader {
         acknowledgeEffect(entry, !pledge.getInstance().isEmpty() || isClaimDue(entry) ? instance : "");
     }
 
+    /** A claim of rules version 4 does not expire, so its first renewal awaits the activation of version 5. */
+    private void renewAcknowledgement(Entry entry) {
+        if (!instance.isEmpty() && rulesVersion < EXPIRY_RULES_VERSION) {
+            readRulesVersion();
+            if (rulesVersion < EXPIRY_RULES_VERSION) {
+                entry.renewalMillis = host.getMonotonicMillis() + MAX_RENEWAL_INTERVAL_MILLIS;
+                return;
+            }
+        }
+        acknowledgeEffect(entry, instance);
+    }
+
     private boolean isClaimDue(Entry entry) {
         return entry.getStartMillis() - CLAIM_LEAD_MILLIS <= host.getWallMillis();
     }
@@ -342,6 +359,18 @@ final class EffectReader {
                         MAX_RENEWAL_INTERVAL_MILLIS));
     }
 
+    /** Returns the wall time of a single runner's final acknowledgement, or 0 if the next one is final. */
+    private long computeConfirmationMillis(Entry entry) {
+        if (rulesVersion < EXPIRY_RULES_VERSION || (entry.phase == Phase.SCHEDULED && entry.isVerified)) {
+            return 0;
+        }
+        long effectCount = schedule.listEntries().stream().filter(Entry::isLive).count();
+        long dueMillis =
+                entry.getStartMillis() - CONFIRMATION_LEAD_MILLIS - RENEWAL_MILLIS_PER_EFFECT * (effectCount - 1);
+        // In any other phase, the effect does not start if the response is lost.
+        return entry.phase == Phase.SCHEDULED && dueMillis <= host.getWallMillis() ? 0 : dueMillis;
+    }
+
     private boolean isClaimedElsewhere(Pledge pledge) {
         return !pledge.getInstance().isEmpty() && !pledge.getInstance().equals(instance);
     }
@@ -350,12 +379,10 @@ final class EffectReader {
         schedule.requireOpen();
         long validForMillis = 0;
         long renewalMillis = 0;
+        long confirmationMillis = 0;
         if (instance.isEmpty()) {
-            // If the response is lost, the effect does not start. So only a second request makes this one permanent.
-            if (rulesVersion >= EXPIRY_RULES_VERSION && entry.phase == Phase.ACKNOWLEDGING) {
-                validForMillis = PROVISIONAL_VALIDITY_MILLIS;
-                renewalMillis = AT_ONCE_MILLIS;
-            }
+            confirmationMillis = computeConfirmationMillis(entry);
+            validForMillis = confirmationMillis == 0 ? 0 : PROVISIONAL_VALIDITY_MILLIS;
         } else if (rulesVersion >= EXPIRY_RULES_VERSION && claimant.isEmpty()) {
             // More than this time remains, so the acknowledgement expires at the start.
             validForMillis = CLAIM_LEAD_MILLIS;
@@ -363,6 +390,8 @@ final class EffectReader {
             long intervalMillis = computeRenewalIntervalMillis(entry);
             validForMillis = 2 * intervalMillis + VALIDITY_MARGIN_MILLIS;
             renewalMillis = host.getMonotonicMillis() + intervalMillis;
+        } else {
+            renewalMillis = host.getMonotonicMillis() + MAX_RENEWAL_INTERVAL_MILLIS;
         }
         Pledge pledge;
         try {
@@ -386,6 +415,7 @@ final class EffectReader {
             return;
         }
         entry.renewalMillis = renewalMillis;
+        entry.confirmationMillis = confirmationMillis;
         if (applyPledge(entry, pledge)) {
             schedule.setPhase(entry, claimant.equals(instance) ? Phase.SCHEDULED : Phase.UNCLAIMED);
         }

@@ -59,8 +59,10 @@ final class ScheduleState {
         int startAttemptCount;
         long nextStartMillis;
         long nextRequestMillis;
-        /** When a claim's acknowledgement is to be renewed, or 0 if it does not expire. */
+        /** When a claim's acknowledgement is to be renewed, or 0 in a single runner. */
         long renewalMillis;
+        /** The wall time of a single runner's final acknowledgement, or 0 if none is outstanding. */
+        long confirmationMillis;
 
         Entry(Effect effect, Phase phase, long endMillis, String reason) {
             this.effect = effect;

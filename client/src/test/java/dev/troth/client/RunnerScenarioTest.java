@@ -11,6 +11,8 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,14 +69,49 @@ class RunnerScenarioTest {
     @ParameterizedTest
     @ValueSource(strings = {"ERROR_CODE_UNAVAILABLE", "lost_response", "kill", "kill_after"})
     void letsNoAcknowledgementExpireAfterOneRetryOrRestart(String fault) {
-        List<String> lines = List.of("instance a", "1 issue first 20 190");
-        int requestCount = new RunnerSimulation(lines, "", -1).runScenario().requestCount;
+        for (List<String> lines :
+                List.of(List.of("instance a", "1 issue first 20 190"), List.of("1 issue first 20 190"))) {
+            int requestCount = new RunnerSimulation(lines, "", -1).runScenario().requestCount;
 
-        for (int index = 0; index < requestCount; index++) {
-            assertThat(new RunnerSimulation(lines, fault, index).runScenario().trace)
-                    .as("index=%d", index)
-                    .contains("20 start first")
-                    .noneMatch(event -> event.contains("expired"));
+            for (int index = 0; index < requestCount; index++) {
+                assertThat(new RunnerSimulation(lines, fault, index).runScenario().trace)
+                        .as("lines=%s index=%d", lines, index)
+                        .contains("20 start first")
+                        .noneMatch(event -> event.contains("expired"));
+            }
         }
+    }
+
+    /** The file keeps the phase {@code ACKNOWLEDGING}, which denies the delivery. Expected: no decline. */
+    @Test
+    @Tag("known-issue")
+    void declinesADeliveredEffectAfterItsFileBecameReadOnly() {
+        List<String> lines = List.of(
+                "1 cut_after_response",
+                "1 issue first 50 80",
+                "2 disk read_only",
+                "10 link up",
+                "100 kill",
+                "101 start");
+
+        assertThat(new RunnerSimulation(lines, "", -1).runScenario().trace)
+                .containsSubsequence("50 start first", "80 stop first", "101 DECLINED first");
+    }
+
+    /** The decline precedes the refusal of the cursor. Expected: the effect that was decided again starts. */
+    @Test
+    @Tag("known-issue")
+    void sendsADeclineWhoseCauseASiteRecoveryHasLost() {
+        List<String> lines = List.of(
+                "1 issue first 100 150",
+                "10 cut_after_page",
+                "10 lose_condition first",
+                "12 recover_site",
+                "13 issue first 100 150",
+                "20 link up");
+
+        assertThat(new RunnerSimulation(lines, "", -1).runScenario().trace)
+                .contains("20 DECLINED first")
+                .doesNotContain("100 start first");
     }
 }

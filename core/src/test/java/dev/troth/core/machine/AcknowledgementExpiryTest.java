@@ -24,6 +24,7 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,6 +181,25 @@ class AcknowledgementExpiryTest extends AcknowledgedRoundScenario {
         assertThat(scenario.getPledge("east:p").getAcknowledgementExpired()).isTrue();
         assertThat(scenario.listReasons("west")).hasSize(isHomeUpgraded ? 1 : 0);
         Promises.checkAll(scenario.federation);
+    }
+
+    /** The owner reports only changes. Expected: a warning once the home has version 5. */
+    @Test
+    @Tag("known-issue")
+    void neverReportsAnExpiryThatPrecedesTheUpgradeOfTheHome() {
+        var scenario = new AcknowledgedRoundScenario(Rules.VERSION_4);
+        scenario.finalizeAndAcknowledge(createRoundTerms(800));
+        scenario.federation.getOrganization("east").upgradeHeights.put(Rules.VERSION_5, 0L);
+        scenario.federation.runUntil(WINDOW_START - CLAIM_LEAD_MILLIS);
+        acknowledgeEffect(scenario, "a", VALIDITY_MILLIS);
+        scenario.federation.runFor(20_000);
+
+        scenario.federation.getOrganization("home").upgradeHeights.put(Rules.VERSION_5, 0L);
+        scenario.federation.runFor(60_000);
+
+        assertThat(scenario.getPledge("east:p").getAcknowledgementExpired()).isTrue();
+        assertThat(scenario.listReasons("west")).isEmpty();
+        assertThat(scenario.getRound(ROUND_ID).getAssuredKw()).isEqualTo(800);
     }
 
     @Test
