@@ -24,3 +24,12 @@ twice their time plus 30 round trips.
 
 A leader whose own link is narrow is no longer deposed by the timeouts, and serves as fast as that link allows. A receiver of an earlier
 release sends no notices, so a frame to it must still arrive within the link's timeout.
+
+## Recovery answers took most of the link
+
+`SlowGroupLinkTest.followerCatchesUpWithoutRepeatedEntries` began to time out at 256 kbit/s when the members' reports grew by 12 bytes, and the reports were blamed. A model that reviewed that change counted
+the bytes by channel. The reports took 0.8 of the link's 32 kB/s, and the answers of the recovery handshake 19 kB/s: a restarted replica asked every member each 50 ms until it had
+caught up, and each answer has a key set. So 6 MB took over 390 s instead of 190 s, and the test had passed by a narrow margin.
+
+A replica whose handshake has ended, and which has heard from a recovered majority, now asks every 500 ms after the first 5 s. The test is unchanged. The cost is that such a replica hears of
+a lower bound or of an operator's declaration up to 450 ms later.

@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class GroupMember {
     private static final Duration HANDSHAKE_RETRY_INTERVAL = Duration.ofMillis(50);
 
+    /** Each answer has a key set, so answers at the short interval would take most of a narrow link from the missing entries. */
+    private static final Duration CATCH_UP_RETRY_INTERVAL = Duration.ofMillis(500);
+
+    /** The requests of a catch-up that still use the short interval. */
+    private static final int FAST_CATCH_UP_REQUEST_COUNT = 100;
+
     private static final String ABANDONED_DISK_REASON =
             "its disk is from before a site recovery, and may have blocks that the"
                     + " organization has abandoned. Move its data directory away";
@@ -65,6 +71,7 @@ final class GroupMember {
     private DeclaredDisks declaredDisks = DeclaredDisks.DECLARED_DISKS_UNSPECIFIED;
 
     private boolean hasMissedSiteRecovery;
+    private long catchUpRequestCount;
 
     private @Nullable RaftParticipant participant;
 
@@ -322,7 +329,10 @@ final class GroupMember {
         targetIds.addAll(GroupMesh.getMemberIds(mesh.getKeySet()));
         StateProbe request = StateProbe.newBuilder().setNonce(incarnation).build();
         targetIds.forEach(targetId -> mesh.send(targetId, GroupChannel.RECOVERY, request.toByteString()));
-        executor.schedule(HANDSHAKE_RETRY_INTERVAL, this::requestAnswers);
+        catchUpRequestCount = recovery.isCatchingUp() ? catchUpRequestCount + 1 : 0;
+        executor.schedule(
+                catchUpRequestCount > FAST_CATCH_UP_REQUEST_COUNT ? CATCH_UP_RETRY_INTERVAL : HANDSHAKE_RETRY_INTERVAL,
+                this::requestAnswers);
     }
 
     private void answerRecovery(String senderId, StateProbe request) {

@@ -148,6 +148,15 @@ final class Recovery {
         return minimumPosition != null;
     }
 
+    /** Returns whether the handshake has ended, and a majority that has recovered can supply the missing entries. */
+    boolean isCatchingUp() {
+        List<String> voterIds = latestVoters.ids();
+        int recoveredCount = (int) voterIds.stream()
+                .filter(id -> answers.containsKey(id) && answers.get(id).getRecovered())
+                .count();
+        return isBounded() && new Majority(voterIds.size()).isReachedBy(recoveredCount);
+    }
+
     /** Returns the highest term in which the replica's lost vote or acknowledgement can have counted. */
     int getHighestTerm() {
         return answers.values().stream()
