@@ -31,3 +31,11 @@ Members of release 0.4.0 report no heap, so beside a majority of them the earlie
 **Tests.** `SmallHeapTest.haltsOnlyTheReplicaWhoseHeapIsTooSmallAndNamesTheSize` and `limitsTheStateToTheHeapOfTheRunningMajority`, `GroupHeapTest`, and
 `FlowControllerTest.keepsMemoryFreeForTheWindowOfAnEarlierBudget`. On processes, the replica of 192 MiB halted at 3 of 3 starts without an `OutOfMemoryError`. Two stampede cases of `FlowControllerTest`
 reduced an unlimited budget in the block that opened their round, which now pauses the owners for a round trip. They set it a block earlier, and keep their limits.
+
+## The halt stopped a healthy majority
+
+A model that reviewed the fix found that a replica which the majority needs halted as soon as the demand exceeded its heap, although the demand includes windows that may never fill.
+A leader of 0.4.0 with 2 GiB had announced a window of 256 MiB to an owner that then went down. When it was upgraded and reported its heap, both followers of 256 MiB halted with one pledge in their state.
+
+Such a replica now halts only if the demand exceeds its heap beyond the largest window, and beyond what it holds already. `GroupHeapTest.continuesInASmallMajorityBesideALargeMember` shows both cases.
+The cost is that it can run out of memory if those windows do fill, as in 0.4.0. A replica that the majority can spare halts as before.

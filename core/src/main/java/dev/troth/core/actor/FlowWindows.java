@@ -33,7 +33,7 @@ public final class FlowWindows {
 
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     /** For all peers of a receiver together. */
-    private static final long MAX_TOTAL_WINDOW_BYTES = 256 << 20;
+    public static final long MAX_TOTAL_WINDOW_BYTES = 256 << 20;
     /** For the deferrable announcements of all peers together. Any heap holds this, so no home needs to know its size. */
     private static final long MAX_TOTAL_ROUND_WINDOW_BYTES = 32 << 20;
 

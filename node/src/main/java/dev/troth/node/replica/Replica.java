@@ -639,7 +639,7 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTick() {
-        var groupHeap = new GroupHeap(environment.getMaxHeapBytes(), peers.getMemberStatuses());
+        var groupHeap = new GroupHeap(config.replicaId(), environment.getMaxHeapBytes(), peers.getMemberStatuses());
         groupHeap.checkOwnHeap();
         proposer.setGroupHeapBytes(groupHeap.getMajorityHeapBytes());
         overdueEffects.onTick();

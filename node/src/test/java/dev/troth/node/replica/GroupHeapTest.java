@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupHeapTest {
     private static final long MIB = 1 << 20;
+    private static final String OWN_ID = "own";
 
     @ParameterizedTest
     @CsvSource({"512, 8192, 8192, 1800, 2112", "2000, 8192, 8192, 1900, 2176", "512, 512, 8192, 1800, 2112"})
@@ -28,6 +29,18 @@ class GroupHeapTest {
         assertThatNoException().isThrownBy(createGroup(own, second, third, demand)::checkOwnHeap);
     }
 
+    /** After an upgrade from a larger leader: the demand is only a window, or this replica holds the state already. */
+    @ParameterizedTest
+    @CsvSource({"256, 0, 257", "512, 1790, 1800"})
+    void continuesInASmallMajorityBesideALargeMember(long heapMib, long ownDemandMib, long demandMib) {
+        List<MemberStatus> members = List.of(
+                createOwnMember(heapMib, ownDemandMib),
+                createMember(heapMib, demandMib),
+                createMember(8_192, demandMib));
+
+        assertThatNoException().isThrownBy(new GroupHeap(OWN_ID, heapMib * MIB, members)::checkOwnHeap);
+    }
+
     @Test
     void takesTheHeapOfTheRunningMajority() {
         MemberStatus large = createMember(8_192, 0);
@@ -42,7 +55,7 @@ class GroupHeapTest {
     }
 
     private static long getMajorityMib(MemberStatus... members) {
-        return new GroupHeap(members[0].getHeapBytes(), List.of(members)).getMajorityHeapBytes() / MIB;
+        return new GroupHeap(OWN_ID, members[0].getHeapBytes(), List.of(members)).getMajorityHeapBytes() / MIB;
     }
 
     private static MemberStatus markSilent(MemberStatus member) {
@@ -52,8 +65,13 @@ class GroupHeapTest {
     /** The first member is empty. */
     private static GroupHeap createGroup(long ownMib, long secondMib, long thirdMib, long demandMib) {
         return new GroupHeap(
+                OWN_ID,
                 ownMib * MIB,
-                List.of(createMember(ownMib, 0), createMember(secondMib, 0), createMember(thirdMib, demandMib)));
+                List.of(createOwnMember(ownMib, 0), createMember(secondMib, 0), createMember(thirdMib, demandMib)));
+    }
+
+    private static MemberStatus createOwnMember(long heapMib, long demandMib) {
+        return createMember(heapMib, demandMib).toBuilder().setReplicaId(OWN_ID).build();
     }
 
     private static MemberStatus createMember(long heapMib, long demandMib) {
