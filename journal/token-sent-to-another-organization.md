@@ -9,7 +9,7 @@ So a replica of org-01 had received an admin secret of org-02. Members look at o
 
 **Fix.** `ConnectionOptions.readToken` is the one place where a command gets a token. It now refuses unless `--organization` or `TROTH_ORGANIZATION` names the issuer.
 It also refuses `--organization` of another organization if both the token and the issuer come from the environment, because that is what a user would type next to see the home's view.
-A cluster directory is exempt: whoever reads it has every organization's keys.
+Only a cluster directory's own admin tokens need no issuer.
 
 | Option | Why not |
 | --- | --- |
@@ -25,7 +25,9 @@ That includes the `replica bootstrap` step of the deployment page, which now set
 
 ## With a cluster directory
 
-A model that reviewed the fix suspected that the exemption kept the fault: `troth show org-01:peak --dir D --token-file T` sent a token of org-02 to org-01. It did. `show`, `watch` and `audit export`, whose
-round may be anybody's, now need the issuer of a token that the user passes. The rule for the environment's token applies there too, and `troth cluster` offers `TROTH_TOKEN` only to `TROTH_ORGANIZATION`, if that is set.
-The other commands keep the default, because their id must be the user's own, the manual's first example relies on it, and the directory's reader has every key anyway.
-`ControlRoomCommandTest.sendsNoTokenToTheHomeOfARoundInAClusterDirectory` shows it. The cost is one more option for those three commands.
+The first fix exempted cluster directories, whose reader has every key. A model that reviewed it showed that `troth show org-01:peak --dir D --token-file T` sent a token of org-02 to org-01.
+The second fix covered `show`, `watch` and `audit export`. It left the commands whose id should be the user's own, and `troth cluster`, which offered `TROTH_TOKEN` to each organization that refused its admin token.
+A pasted id still leaked the token, and the token need not belong to that directory at all.
+
+The exemption is gone: every token that the user passes needs its issuer, and `troth cluster` sends `TROTH_TOKEN` only to `TROTH_ORGANIZATION`. The cost is one more option, also in the manual's first example.
+`ControlRoomCommandTest.sendsNoGivenTokenToTheOrganizationOfAnIdInAClusterDirectory` and `ReconfigurationTest.usesTheSuccessorOfTheRevokedFirstTokenForClusterStatus` show it.

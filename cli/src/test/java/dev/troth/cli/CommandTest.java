@@ -200,11 +200,13 @@ class CommandTest {
     void refusesARevokedToken(@TempDir Path directory) throws IOException {
         Path tokenFile =
                 Files.writeString(directory.resolve("token"), succeed("token create org-01:desk --role operator"));
-        succeed("open org-01:allowed --target 1MW --deadline +10m --window +1h/1h --token-file " + tokenFile);
+        succeed("open org-01:allowed --target 1MW --deadline +10m --window +1h/1h --organization org-01 --token-file "
+                + tokenFile);
         succeed("token revoke org-01:desk");
 
-        Result result =
-                run("open org-01:denied --target 1MW --deadline +10m --window +1h/1h --token-file " + tokenFile);
+        Result result = run(
+                "open org-01:denied --target 1MW --deadline +10m --window +1h/1h --organization org-01 --token-file "
+                        + tokenFile);
 
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.FAILURE);
         assertThat(result.err()).contains("UNAUTHENTICATED");

@@ -75,8 +75,17 @@ class ControlRoomCommandTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"show org-01:peak", "watch org-01:peak", "audit export org-01:peak --output unwritten.bundle"})
-    void sendsNoTokenToTheHomeOfARoundInAClusterDirectory(String command) {
+            strings = {
+                "show org-01:peak",
+                "watch org-01:peak",
+                "audit export org-01:peak --output unwritten.bundle",
+                "open org-01:peak --target 1MW --deadline +10m --window +1h/1h",
+                "cancel org-01:peak",
+                "respond org-01:p1 decline",
+                "pledge org-01:peak p1 --resource org-01:plant --power 1MW",
+                "token revoke org-01:agent"
+            })
+    void sendsNoGivenTokenToTheOrganizationOfAnIdInAClusterDirectory(String command) {
         Path tokenFile = cluster.getOrganization("org-02").directory().path().resolve("admin.token");
 
         Result result = commands.run(command + " --token-file " + tokenFile);
@@ -199,7 +208,7 @@ class ControlRoomCommandTest {
                 + Files.writeString(
                         directory.resolve("token"), commands.succeed("token create org-02:" + name + " --role agent"));
         if (!change.equals("agent,20,north")) {
-            commands.succeed("resource put org-02:" + name + " --capacity 10MW" + asAgent);
+            commands.succeed("resource put org-02:" + name + " --capacity 10MW --organization org-02" + asAgent);
         }
         Path file = Files.writeString(
                 directory.resolve("fleet.csv"), "name,capacity_mw,zone\n" + name + change.substring("admin".length()));
@@ -217,7 +226,8 @@ class ControlRoomCommandTest {
         commands.succeed("resource put org-02:derated --capacity 40MW --zone north --agent derated --agent spare");
         Path tokenFile = Files.writeString(
                 directory.resolve("token"), commands.succeed("token create org-02:derated --role agent"));
-        commands.succeed("resource put org-02:derated --step +1h/1h=0MW --token-file " + tokenFile);
+        commands.succeed(
+                "resource put org-02:derated --step +1h/1h=0MW --organization org-02 --token-file " + tokenFile);
 
         try (TrothClient admin = TrothClient.newBuilder()
                 .setFederation(cluster.getFederation())

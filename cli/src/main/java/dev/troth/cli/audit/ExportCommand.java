@@ -102,7 +102,6 @@ final class ExportCommand extends VerifyingCommand {
     }
 
     private ByteString fetchFromHome(String roundId, String homeId) {
-        connection.requireIssuerOfOwnToken();
         try (TrothClient client = connection.connect(homeId)) {
             return TrothClient.await(client.exportRound(
                     ExportRoundRequest.newBuilder().setRoundId(roundId).build()));

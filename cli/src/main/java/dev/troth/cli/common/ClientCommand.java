@@ -31,11 +31,6 @@ public abstract class ClientCommand implements Callable<Integer> {
         return null;
     }
 
-    /** Returns whether users of other organizations than the subject's run this command. */
-    protected boolean allowsForeignSubject() {
-        return false;
-    }
-
     /** Returns the exit status. */
     protected abstract int execute(TrothClient client) throws Exception;
 
@@ -43,9 +38,6 @@ public abstract class ClientCommand implements Callable<Integer> {
     public final Integer call() throws Exception {
         Reference subject = getSubject();
         organizationId = connection.getOrganizationId(subject == null ? null : subject.organizationId());
-        if (allowsForeignSubject()) {
-            connection.requireIssuerOfOwnToken();
-        }
         try (TrothClient client = connection.connect(organizationId)) {
             return execute(client);
         }

@@ -35,7 +35,7 @@ public final class ConnectionOptions extends FederationOptions {
             paramLabel = "ID",
             defaultValue = "${env:" + ORGANIZATION_VARIABLE + "}",
             description = "The organization to ask, which issued the token. Default: $TROTH_ORGANIZATION or, with a"
-                    + " cluster directory, the one in the command's id.")
+                    + " cluster directory's admin tokens, the one in the command's id.")
     @Nullable
     String organizationId;
 
@@ -128,17 +128,7 @@ public final class ConnectionOptions extends FederationOptions {
         return federation.getOrganizations(ids.indexOf(id));
     }
 
-    /**
-     * Call it if the command's id is a round that any member may read, and so does not show whose token the user has. The admin tokens of
-     * a cluster directory need no issuer.
-     */
-    public void requireIssuerOfOwnToken() {
-        if (tokenFile != null || System.getenv(TOKEN_VARIABLE) != null) {
-            requireNamedIssuer(organizationId, null);
-        }
-    }
-
-    /** With a cluster directory, an id that must be the user's own names the token's issuer too. */
+    /** Only the admin tokens of a cluster directory need no named issuer. */
     public String readToken(String resolvedOrganizationId) {
         Cluster cluster = openCluster();
         String token = tokenFile != null ? ConfigFiles.read(tokenFile) : System.getenv(TOKEN_VARIABLE);
@@ -147,9 +137,7 @@ public final class ConnectionOptions extends FederationOptions {
                 throw InputErrors.create(
                         (tokenFile != null ? "--token-file=" + tokenFile : TOKEN_VARIABLE) + " is empty");
             }
-            if (cluster == null || organizationId != null) {
-                requireNamedIssuer(organizationId, tokenFile == null ? System.getenv(ORGANIZATION_VARIABLE) : null);
-            }
+            requireNamedIssuer(organizationId, tokenFile == null ? System.getenv(ORGANIZATION_VARIABLE) : null);
             return token.strip();
         }
         if (cluster == null) {

@@ -14,11 +14,6 @@ public final class ShowCommand extends RoundCommand {
     boolean stale;
 
     @Override
-    protected boolean allowsForeignSubject() {
-        return true;
-    }
-
-    @Override
     protected int execute(TrothClient client) {
         return printRound(await(client.getRoundWithAllPledges(GetRoundRequest.newBuilder()
                 .setRoundId(resolveId(round))

@@ -22,11 +22,6 @@ public final class WatchCommand extends RoundCommand {
     boolean untilStart;
 
     @Override
-    protected boolean allowsForeignSubject() {
-        return true;
-    }
-
-    @Override
     protected int execute(TrothClient client) {
         var request = GetRoundRequest.newBuilder().setRoundId(resolveId(round)).build();
         var progressRequest = request.toBuilder()

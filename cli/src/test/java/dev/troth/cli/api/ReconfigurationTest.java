@@ -120,12 +120,21 @@ class ReconfigurationTest {
                         cluster.getDirectory().toString())
                 .redirectErrorStream(true);
         builder.environment().put("TROTH_TOKEN", secret);
+        builder.environment().put("TROTH_ORGANIZATION", "org-01");
+        waitForSuccess(() -> runProcess(builder));
 
+        builder.environment().remove("TROTH_ORGANIZATION");
+        // Without a named issuer, the successor is not sent. A replica may learn of the revocation late.
         waitForSuccess(() -> {
-            Process process = builder.start();
-            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-            return new CommandRunner.Result(process.waitFor(), output, "");
+            String output = runProcess(builder).out();
+            return new CommandRunner.Result(output.contains("is revoked") ? 0 : ExitStatus.FAILURE, output, "");
         });
+    }
+
+    private static CommandRunner.Result runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new CommandRunner.Result(process.waitFor(), output, "");
     }
 
     private HttpTestClient connectClient() throws IOException {

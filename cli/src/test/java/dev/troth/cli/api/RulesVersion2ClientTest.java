@@ -127,7 +127,7 @@ class RulesVersion2ClientTest {
     void editsKeepTheCeilingAndTheAgentsLowerCapacity(@TempDir Path directory) throws IOException {
         String put = "resource put org-01:derated ";
         commands.succeed(put + "--capacity 40MW --agent derater");
-        String asAgent = " --token-file "
+        String asAgent = " --organization org-01 --token-file "
                 + Files.writeString(
                         directory.resolve("token"), commands.succeed("token create org-01:derater --role agent"));
         Path sheet = Files.writeString(directory.resolve("fleet.csv"), "name,capacity_mw\nderated,40");
@@ -159,7 +159,7 @@ class RulesVersion2ClientTest {
         commands.succeed(put + "--capacity 40MW --agent splitter --energy-budget +1d/1d=80MWh");
         Path token = Files.writeString(
                 directory.resolve("token"), commands.succeed("token create org-01:splitter --role agent"));
-        commands.succeed(put + "--energy-budget +25h/6h=70MWh --token-file " + token);
+        commands.succeed(put + "--energy-budget +25h/6h=70MWh --organization org-01 --token-file " + token);
 
         assertThat(commands.succeed("resource show org-01:split"))
                 .containsSubsequence("70000 kWh remaining", "ceiling's energy budget", "80000 kWh remaining");

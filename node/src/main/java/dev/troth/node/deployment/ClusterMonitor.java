@@ -45,13 +45,12 @@ public final class ClusterMonitor implements AutoCloseable {
         return statuses.stream().map(CompletableFuture::join).toList();
     }
 
-    /** The variable may hold the successor of a revoked admin token, or a token of any other organization. */
+    /** The variable may hold the successor of a revoked admin token. It goes only to the organization that is named as its issuer. */
     private List<String> listTokens(ClusterReplica replica) {
         String adminToken = cluster.getOrganization(replica.getOrganizationId()).adminToken();
         String variable = System.getenv(TOKEN_VARIABLE);
-        String issuerId = System.getenv(ORGANIZATION_VARIABLE);
-        boolean isForeign = issuerId != null && !issuerId.isEmpty() && !issuerId.equals(replica.getOrganizationId());
-        return variable == null || variable.isBlank() || isForeign
+        boolean isIssuer = replica.getOrganizationId().equals(System.getenv(ORGANIZATION_VARIABLE));
+        return variable == null || variable.isBlank() || !isIssuer
                 ? List.of(adminToken)
                 : List.of(adminToken, variable.strip());
     }
