@@ -355,9 +355,10 @@ public final class BlockArchive implements AutoCloseable {
                     damage.markIntact(blockHeight);
                     block = verifier.createDecoder(blockHeight);
                     // The blocks of one record were appended together, from one history.
-                    if (!record.equals(previousRecord)) {
-                        recordLink(blockHeight, ArchivedBlocks.isLinkBroken(previousBlock.get(), block.get()));
-                    }
+                    recordLink(
+                            blockHeight,
+                            !record.equals(previousRecord)
+                                    && ArchivedBlocks.isLinkBroken(previousBlock.get(), block.get()));
                 } else {
                     reportDamage(blockHeight);
                 }

@@ -66,7 +66,7 @@ public final class ArchiveScrubber {
     }
 
     public void start() {
-        executor.schedule(stateDamage.isEmpty() ? FIRST_PASS_DELAY : Duration.ZERO, () -> {
+        executor.schedule(describeLastingDamage().isEmpty() ? FIRST_PASS_DELAY : Duration.ZERO, () -> {
             if (pass == null) {
                 startPass();
             }

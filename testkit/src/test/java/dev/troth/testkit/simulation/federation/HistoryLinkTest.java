@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.ledger.archive.BlockArchive;
+import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.group.GroupChannel;
@@ -12,6 +13,7 @@ import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -47,6 +49,45 @@ class HistoryLinkTest extends ArchiveDamageScenario {
         replica.beginOutage(SimulatedMachine::crash).run();
         simulation.runFor(ofSeconds(10));
         assertThat(replica.getStatus().getWaitReason()).contains("two histories", "height=" + FOREIGN_HEIGHT);
+    }
+
+    /** The correct blocks share one record, as in a segment file that was copied from another replica. */
+    @Test
+    void aRestartForgetsTheBrokenLinkOnceTheArchiveFileIsReplaced() {
+        SimulatedReplica replica = findFollower();
+        List<ArchivedBlock> blocks = new ArrayList<>();
+        changeArchive(replica, archive -> {
+            LongStream.rangeClosed(1, archive.getHeight())
+                    .mapToObj(archive::read)
+                    .forEach(blocks::add);
+            storeForeignBlock(archive);
+        });
+        startScrub(replica);
+        assertThat(replica.getStatus().getWaitReason()).contains("two histories");
+
+        Runnable restart = replica.beginOutage(SimulatedMachine::crash);
+        Disk disk = replica.getMachine().getStorage().openDisk(BlockArchive.DIRECTORY_NAME);
+        List<String> markerNames = disk.listFiles().stream()
+                .filter(name -> name.startsWith("unlinked-"))
+                .toList();
+        assertThat(markerNames).hasSize(1);
+        try (var archive = BlockArchive.open(disk)) {
+            LongStream.rangeClosed(blocks.size() + 1L, archive.getHeight())
+                    .mapToObj(archive::read)
+                    .forEach(blocks::add);
+        }
+        disk.delete(SEGMENT_NAME);
+        try (var archive = BlockArchive.open(disk)) {
+            archive.appendAll(blocks);
+            archive.sync();
+        }
+        // Unlike a copy of the file, opening the empty archive has deleted the marker.
+        disk.open(markerNames.getFirst()).close();
+        restart.run();
+        simulation.runFor(ofSeconds(15));
+
+        assertThat(replica.getStatus().getWaitReason()).isEmpty();
+        assertThat(replica.getStatus().getReady()).isTrue();
     }
 
     @Test
