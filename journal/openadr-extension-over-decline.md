@@ -23,4 +23,6 @@ Rejected by reasoning: keeping the id in `RetainedEventIds` only postpones the r
 ## Cost and limits
 
 Argued: a replay derives each state twice, and a start after a lost file sends one more cancellation for each such extension.
-If 0.4.0 has replaced such an event, the controller has not answered, and the state file is lost in the upgrade, the adapter returns to the cancelled id. A return to 0.4.0 replaces the event once.
+If 0.4.0 has replaced such an event, the controller has not answered, and the state file is lost in the upgrade, the adapter returns to the cancelled id. The log cannot show that, so such an id needs
+[an answer](openadr-unconfirmed-delivery.md). The first version of the fix asked for none, and a controller that ignored the id left the running effect assured (`EventUpdateTest.requiresAnAnswerForAnIdThatRelease040MayHaveReplaced`).
+A return to 0.4.0 replaces the event once.

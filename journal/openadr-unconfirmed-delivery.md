@@ -24,7 +24,9 @@ Since an answer reverses it, the expiry does not wait for three distributions, a
 ## Tests
 
 `EventUpdateTest.expiresTheAcknowledgementOfAnEffectInDoubtUntilTheVenAnswers`, `expiresTheAcknowledgementOfAMovedEffectAtItsStart` and `repeatsAnEventWithAnExpiredAcknowledgementAfterARestart`. The seven tests of the decline now name an older round.
+`declinesAnEffectInDeliveryIfItsRoundHasNoExpiry` and `keepsTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout` pass while those faults exist.
 
 ## Cost
 
 Argued: a controller that does ignore the id now causes a warning, where it caused a notice and a standby call. An effect that ends within the timeout stays acknowledged, where it was declined after its end.
+Restoring that decline was rejected by reasoning: it would cancel and replace an event whose other effects are still in delivery.

@@ -62,9 +62,11 @@ final class EventReader {
         Set<String> existingIds = Set.copyOf(events.keySet());
         events.values().removeIf(event -> !event.getEnd().isAfter(now));
         Set<String> possiblyCancelledIds = listPossiblyCancelledIds(snapshot, events.keySet(), now);
+        Set<String> restoredIds = isFirstRead ? listRestoredIds(read, events.values(), now) : Set.of();
         for (Event event : events.values()) {
             if (mayHaveEndedBefore(event, read.optIns(), now)
                     || possiblyCancelledIds.contains(event.id())
+                    || restoredIds.contains(event.id())
                     || sentEvents.isReused(event.id())) {
                 sentEvents.markReused(event.id());
                 sentEvents.addCancellationIfAbsent(event);
@@ -127,6 +129,32 @@ final class EventReader {
                         sentEvents.streamEvents())
                 .filter(event -> !event.cancelled())
                 .forEach(event -> ids.remove(event.id()));
+        return ids;
+    }
+
+    /**
+     * Returns the current ids that an earlier process may have cancelled without a cause in the log: for a decline that a site
+     * recovery has lost, or, as release 0.4.0, for an extension over a decline.
+     */
+    private Set<String> listRestoredIds(LogRead read, Collection<Event> currentEvents, Instant now) {
+        Position position = sentEvents.getPosition();
+        boolean isPositionLost = !position.changeKey().isEmpty()
+                && log.getReplaySnapshot(Instant.MAX).findIndex(position) < 0;
+        Set<String> releasedIds = Event.indexById(EventSchedule.listChainEvents(read.snapshot(), _ -> true, now))
+                .keySet();
+        Set<String> ids = new HashSet<>();
+        for (Event event : currentEvents) {
+            Event sent = sentEvents.findEvent(event.id());
+            boolean mayHaveLostDecline = isPositionLost
+                    && (sent == null || sent.cancelled())
+                    && event.effects().stream().anyMatch(effect -> log.isAnswered(effect.id()));
+            boolean mayHaveBeenReplaced = sent == null
+                    && !releasedIds.contains(EventSchedule.removeGeneration(event.id()))
+                    && !read.optIns().containsKey(event.effects().getLast().id());
+            if (mayHaveLostDecline || mayHaveBeenReplaced) {
+                ids.add(event.id());
+            }
+        }
         return ids;
     }
 

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,14 +325,7 @@ class EventUpdateTest {
 
     @Test
     void expiresTheAcknowledgementOfAnEffectInDoubtUntilTheVenAnswers() throws IOException {
-        log.addEffect("b", 10, 90, 150);
-        Event extended = pollCurrentEvent();
-        // Another client logs the acknowledgement, so its reason names no version of the event.
-        log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
-        Files.delete(stateDirectory.resolve("pump.json"));
-        log.time = toInstant(130);
-        session = createSession();
-        assertThat(pollCurrentEvent().effects()).isEqualTo(extended.effects());
+        restartWithEffectInDoubt();
         assertThat(log.expiredAcknowledgementIds).isEmpty();
 
         pollUntil(toInstant(140));
@@ -388,6 +382,84 @@ class EventUpdateTest {
         assertThat(current.computeIntervals()).extracting(Event.Interval::kw).containsExactly(400L);
         answerEvent(current, true);
         assertThat(log.responses).containsEntry("a", EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requiresAnAnswerForACancelledIdThatASiteRecoveryRestores(boolean isCancellationAnswered) {
+        log.declineEffect("a");
+        Event cancellation = session.distributeEvents().getFirst();
+        if (isCancellationAnswered) {
+            answerEvent(cancellation, true);
+        }
+        log = new InMemoryEffectLog();
+        log.time = toInstant(10);
+        log.addEffect("a", 40, 60, 120);
+        log.recordResponse("a", EFFECT_RESPONSE_ACKNOWLEDGED, ResponseReasons.formatOpt(new Opt("a", 0, true)));
+        log.time = toInstant(20);
+        session = createSession();
+        assertThat(pollCurrentEvent().modificationNumber()).isGreaterThan(cancellation.modificationNumber());
+        session = createSession();
+
+        pollUntil(toInstant(61));
+
+        assertThat(log.expiredAcknowledgementIds).containsExactly("a");
+        answerEvent(pollCurrentEvent(), true);
+        pollUntil(toInstant(70));
+        assertThat(log.expiredAcknowledgementIds).isEmpty();
+    }
+
+    /** Without the file and an answer, the log does not show whether release 0.4.0 has cancelled the id. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requiresAnAnswerForAnIdThatRelease040MayHaveReplaced(boolean isExtensionAnswered) throws IOException {
+        extendOverDecline();
+        if (isExtensionAnswered) {
+            answerEvent(pollCurrentEvent(), true);
+        }
+        Files.delete(stateDirectory.resolve("pump.json"));
+        session = createSession();
+
+        pollUntil(toInstant(72));
+
+        assertThat(log.expiredAcknowledgementIds).isEqualTo(isExtensionAnswered ? Set.of() : Set.of("a"));
+    }
+
+    /** The round has rules version 4. The VEN delivers both effects, and stops answering. Expected: {@code b} is not declined. */
+    @Test
+    @Tag("known-issue")
+    void declinesAnEffectInDeliveryIfItsRoundHasNoExpiry() throws IOException {
+        log.supportsExpiry = false;
+        restartWithEffectInDoubt();
+
+        pollUntil(toInstant(132));
+
+        assertThat(log.isDeclined("b")).isTrue();
+    }
+
+    /** The VEN ignores the id, and {@code b} ends within the timeout. Expected: {@code b} is declined or has expired. */
+    @Test
+    @Tag("known-issue")
+    void keepsTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout() {
+        log.addEffect("b", 10, 110, 121);
+        log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        log.time = toInstant(120).plusSeconds(20);
+
+        pollUntil(toInstant(130));
+
+        assertThat(log.isDeclined("b")).isFalse();
+        assertThat(log.expiredAcknowledgementIds).isEmpty();
+    }
+
+    private void restartWithEffectInDoubt() throws IOException {
+        log.addEffect("b", 10, 90, 150);
+        Event extended = pollCurrentEvent();
+        // Another client logs the acknowledgement, so its reason names no version of the event.
+        log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        Files.delete(stateDirectory.resolve("pump.json"));
+        log.time = toInstant(130);
+        session = createSession();
+        assertThat(pollCurrentEvent().effects()).isEqualTo(extended.effects());
     }
 
     private void extendOverDecline() {
