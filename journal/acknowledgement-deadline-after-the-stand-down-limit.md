@@ -16,5 +16,6 @@ The check now counts from the end of `grace`, or from `decide_by` if that is ear
 
 A round that parks, or probes its owners after its grace, still decides later. Only `decide_by` bounds that. Aborting it without one would break the promise that a round expires only at `decide_by` or its window's end.
 Requiring `decide_by` would refuse every such round of 0.4.0's programs. Neither was built.
+`StandDownTest.missesTheStandDownForASilentPlantIfTheRoundParks` passes while the fault exists.
 
 **Cost.** A program that sends such terms gets `INVALID_ARGUMENT`, and must shorten `acknowledge_within` or start later.

@@ -11,6 +11,7 @@ import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
@@ -34,6 +35,7 @@ import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StandDownTest extends ContingencyScenario {
@@ -216,6 +218,46 @@ class StandDownTest extends ContingencyScenario {
         openRound(ROUND, terms.setAcknowledgeWithinMillis(6_999));
         // No decision follows decide_by, so a longer grace delays none.
         openRound("home:bounded", terms.setGraceMillis(60_000).setDecideByMillis(DEADLINE + 3_000));
+    }
+
+    @Test
+    void standsDownForASilentPlantIfTheDecisionIsWithinGrace() {
+        decideWithSilentBattery(/* reconnectMillis= */ DEADLINE + 1_000);
+
+        assertThat(getRound(ROUND).hasStandDown()).isTrue();
+    }
+
+    /** The round has no {@code decide_by}, and parks. Expected: the smelter does not run without {@code required_kw}. */
+    @Test
+    @Tag("known-issue")
+    void missesTheStandDownForASilentPlantIfTheRoundParks() {
+        decideWithSilentBattery(/* reconnectMillis= */ DEADLINE + 20_000);
+
+        assertThat(getRound(ROUND).hasStandDown()).isFalse();
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+        assertThat(getPledge("east:smelter").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    /** The battery's owner is isolated from the deadline until {@code reconnectMillis}. Returns at the window's start. */
+    private void decideWithSilentBattery(long reconnectMillis) {
+        long startMillis = DEADLINE + 45_000;
+        putResources(500, "east:smelter", "west:battery");
+        openRound(
+                ROUND,
+                createRoundTerms(800)
+                        .setRequiredKw(800)
+                        .setGraceMillis(3_000)
+                        .setAcknowledgeWithinMillis(6_000)
+                        .setWindow(
+                                Window.newBuilder().setStartMillis(startMillis).setEndMillis(startMillis + HOUR)));
+        submitAccepted(ROUND, "smelter", createFirm("east:smelter", 400));
+        submitAccepted(ROUND, "battery", createShared("west:battery", 400));
+        federation.runUntil(DEADLINE - 1);
+        federation.isolate("west", reconnectMillis);
+        federation.runUntil(reconnectMillis + 1_000);
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(800);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter");
+        federation.runUntil(startMillis);
     }
 
     @Test
