@@ -101,7 +101,7 @@ final class KeyBackupCommands {
         private KeySet fetchCurrentKeySet(TrothClient client) {
             await(client.getFederation());
             try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
-                return group.fetchView().keySet();
+                return group.fetchConfirmedView().keySet();
             }
         }
 

@@ -27,7 +27,7 @@ abstract class KeySetChange extends ClientCommand {
     @Override
     protected final int execute(TrothClient client) throws VerificationException {
         try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
-            ReplicaGroup.View view = group.fetchView();
+            ReplicaGroup.View view = group.fetchConfirmedView();
             List<Member> members = computeMembers(view);
             long epoch = view.keySet().getEpoch();
             if (!members.equals(view.keySet().getMembersList())) {

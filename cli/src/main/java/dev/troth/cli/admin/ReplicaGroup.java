@@ -88,6 +88,18 @@ final class ReplicaGroup implements AutoCloseable {
         return new View(keySet, statuses);
     }
 
+    /** Fails unless a majority confirms the members within the timeout. Without that, the key set can be of any earlier epoch. */
+    View fetchConfirmedView() {
+        View view = pollUntil(_ -> membership == null || membership.isConfirmed(), connection.getTimeout());
+        if (membership != null && !membership.isConfirmed()) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "no majority confirms the members (see --skip-membership-check): "
+                            + membership.unconfirmedReason());
+        }
+        return view;
+    }
+
     /** Returns the first view that meets {@code condition}, or the last one when {@code timeout} elapses. */
     View pollUntil(Predicate<View> condition, Duration timeout) {
         long startNanos = System.nanoTime();

@@ -36,7 +36,7 @@ final class ScrubCommand extends ClientCommand {
     protected int execute(TrothClient client) {
         long startNanos = System.nanoTime();
         try (var group = new ReplicaGroup(connection, client, getOrganizationId())) {
-            ReplicaGroup.View view = group.fetchView();
+            ReplicaGroup.View view = group.fetchConfirmedView();
             List<Member> members = new ArrayList<>(view.keySet().getMembersList());
             if (excluded != null) {
                 members.remove(view.getMember(resolveOwnName(excluded)));

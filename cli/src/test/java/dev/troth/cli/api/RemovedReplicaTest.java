@@ -79,6 +79,9 @@ class RemovedReplicaTest {
             assertThat(commands.run("replica status --wait 2s" + OPTIONS).out())
                     .containsPattern("replica-3 +UNKNOWN .*the token was not sent")
                     .containsPattern("replica-4 +DOWN");
+            assertThat(commands.run("replica scrub --organization org-01 --timeout 1s")
+                            .err())
+                    .contains("no majority confirms the members");
             assertThat(authorizations).containsOnly("null");
 
             String survivorUrl = organization.getReplica("replica-3").getUrl();
