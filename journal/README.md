@@ -182,12 +182,12 @@
 [python-cut-off-replica](python-cut-off-replica.md), [python-read-after-write](python-read-after-write.md), [python-request-during-shutdown](python-request-during-shutdown.md),
 [python-short-timeout](python-short-timeout.md), [python-tuple-condition](python-tuple-condition.md),
 [runner-acknowledges-without-delivery](runner-acknowledges-without-delivery.md), [runner-declines-by-local-clock](runner-declines-by-local-clock.md),
-[runner-declines-delivered-effect](runner-declines-delivered-effect.md), [runner-errors-stop-timers](runner-errors-stop-timers.md),
-[runner-keeps-lost-effect](runner-keeps-lost-effect.md), [runner-lost-acknowledgement-response](runner-lost-acknowledgement-response.md),
-[runner-own-warning-after-restart](runner-own-warning-after-restart.md), [runner-replay-delays-notices](runner-replay-delays-notices.md),
-[runner-restart-leaves-device-running](runner-restart-leaves-device-running.md), [runner-starts-cancelled-effect](runner-starts-cancelled-effect.md),
-[runner-stored-schedule](runner-stored-schedule.md), [sdk-dead-connections](sdk-dead-connections.md), [sdk-frame-log-race](sdk-frame-log-race.md),
-[sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md), [sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md),
+[runner-declines-delivered-effect](runner-declines-delivered-effect.md), [runner-dies-before-start](runner-dies-before-start.md),
+[runner-errors-stop-timers](runner-errors-stop-timers.md), [runner-keeps-lost-effect](runner-keeps-lost-effect.md),
+[runner-lost-acknowledgement-response](runner-lost-acknowledgement-response.md), [runner-own-warning-after-restart](runner-own-warning-after-restart.md),
+[runner-replay-delays-notices](runner-replay-delays-notices.md), [runner-restart-leaves-device-running](runner-restart-leaves-device-running.md),
+[runner-starts-cancelled-effect](runner-starts-cancelled-effect.md), [runner-stored-schedule](runner-stored-schedule.md), [sdk-dead-connections](sdk-dead-connections.md),
+[sdk-frame-log-race](sdk-frame-log-race.md), [sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md), [sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md),
 [sdk-slow-link-failover](sdk-slow-link-failover.md), [sdk-trust-anchors](sdk-trust-anchors.md), [sdk-update-lifts-agent-limits](sdk-update-lifts-agent-limits.md),
 [unverified-response-fields](unverified-response-fields.md)
 
