@@ -79,12 +79,13 @@
 [rebuilt-replica-readiness](rebuilt-replica-readiness.md), [replacement-with-one-store-down](replacement-with-one-store-down.md),
 [restored-abandoned-blocks](restored-abandoned-blocks.md), [restored-majority](restored-majority.md), [restored-segment-not-adopted](restored-segment-not-adopted.md),
 [scrub-findings-after-restart](scrub-findings-after-restart.md), [scrub-leaked-direct-memory](scrub-leaked-direct-memory.md),
-[scrub-passed-with-one-store](scrub-passed-with-one-store.md), [scrub-races-log-retirement](scrub-races-log-retirement.md),
-[scrub-skipped-state-store](scrub-skipped-state-store.md), [slow-archive-stalls-stream](slow-archive-stalls-stream.md),
-[slow-syncs-at-new-segment](slow-syncs-at-new-segment.md), [snapshot-drops-unarchived-blocks](snapshot-drops-unarchived-blocks.md),
-[spare-copies-deleted-too-early](spare-copies-deleted-too-early.md), [spare-copies-fill-the-disk](spare-copies-fill-the-disk.md), [state-digest](state-digest.md),
-[state-store](state-store.md), [state-transfer](state-transfer.md), [stores-refused-uploads](stores-refused-uploads.md), [two-hops-one-sync](two-hops-one-sync.md),
-[unnoticed-archive-damage](unnoticed-archive-damage.md), [unnoticed-log-damage](unnoticed-log-damage.md), [unreadable-state-files](unreadable-state-files.md)
+[scrub-of-unconfirmed-members](scrub-of-unconfirmed-members.md), [scrub-passed-with-one-store](scrub-passed-with-one-store.md),
+[scrub-races-log-retirement](scrub-races-log-retirement.md), [scrub-skipped-state-store](scrub-skipped-state-store.md),
+[slow-archive-stalls-stream](slow-archive-stalls-stream.md), [slow-syncs-at-new-segment](slow-syncs-at-new-segment.md),
+[snapshot-drops-unarchived-blocks](snapshot-drops-unarchived-blocks.md), [spare-copies-deleted-too-early](spare-copies-deleted-too-early.md),
+[spare-copies-fill-the-disk](spare-copies-fill-the-disk.md), [state-digest](state-digest.md), [state-store](state-store.md), [state-transfer](state-transfer.md),
+[stores-refused-uploads](stores-refused-uploads.md), [two-hops-one-sync](two-hops-one-sync.md), [unnoticed-archive-damage](unnoticed-archive-damage.md),
+[unnoticed-log-damage](unnoticed-log-damage.md), [unreadable-state-files](unreadable-state-files.md)
 
 ## Membership and disk declarations
 
