@@ -24,9 +24,19 @@ Since an answer reverses it, the expiry does not wait for three distributions, a
 ## Tests
 
 `EventUpdateTest.expiresTheAcknowledgementOfAnEffectInDoubtUntilTheVenAnswers`, `expiresTheAcknowledgementOfAMovedEffectAtItsStart` and `repeatsAnEventWithAnExpiredAcknowledgementAfterARestart`. The seven tests of the decline now name an older round.
-`declinesAnEffectInDeliveryIfItsRoundHasNoExpiry` and `keepsTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout` pass while those faults exist.
+`declinesAnEffectInDeliveryIfItsRoundHasNoExpiry` passes while that fault exists.
 
 ## Cost
 
-Argued: a controller that does ignore the id now causes a warning, where it caused a notice and a standby call. An effect that ends within the timeout stays acknowledged, where it was declined after its end.
-Restoring that decline was rejected by reasoning: it would cancel and replace an event whose other effects are still in delivery.
+Argued: a controller that does ignore the id now causes a warning, where it caused a notice and a standby call.
+
+## An effect that ended within the timeout
+
+A model that tested the fix found a regression. Such an effect stayed acknowledged and warned nobody, where release 0.4.0 declined it after its end. The doubt was dropped at the end, before its timeout.
+Restoring that decline was rejected by reasoning: it would cancel and replace an event whose other effects are still in delivery. The organization ignores an expiry after the window.
+
+The expiry is now due 20 s before the effect's end at the latest, since the adapter checks only every 15 s for a controller that does not poll.
+`expiresTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout` fails without that, with and without polls. On real processes, with a doubt from about 40 s before the end, the dependent got no warning before the change and got one after it.
+
+Argued cost: a doubt that arises in the last 20 s leaves the controller no time to answer, so even a healthy one can cause a warning, which its `optIn` clears.
+A doubt that arises in the last 15 s can still end unchecked if the controller sends nothing more.

@@ -19,6 +19,9 @@ final class Confirmations {
     static final Duration ANSWER_TIMEOUT = VenSession.RESEND_INTERVAL.multipliedBy(MAX_ATTEMPT_COUNT);
     static final Duration SLOW_ANSWER_TIMEOUT = Duration.ofMinutes(5);
 
+    /** The organization ignores an expiry after the effect's end. This exceeds the interval of an idle session's checks. */
+    private static final Duration MIN_EXPIRY_LEAD_TIME = Duration.ofSeconds(VenSession.MAX_IDLE_CALL_COUNT + 5);
+
     enum Cause {
         /** An optOut may have covered the effect. The VEN has then refused it or never received it, so it need not poll. */
         OPT_OUT(0, ANSWER_TIMEOUT),
@@ -72,7 +75,8 @@ final class Confirmations {
 
         /** An answer reverses an expiry, so it awaits no attempts. The organization applies none before the start. */
         boolean isExpiryDue(Instant now) {
-            return !now.isBefore(startTimeout(now)) && !now.isBefore(version.getStart());
+            boolean isNearEnd = !now.plus(MIN_EXPIRY_LEAD_TIME).isBefore(version.getEnd());
+            return (!now.isBefore(startTimeout(now)) || isNearEnd) && !now.isBefore(version.getStart());
         }
 
         boolean isDue(Instant now) {

@@ -437,18 +437,26 @@ class EventUpdateTest {
         assertThat(log.isDeclined("b")).isTrue();
     }
 
-    /** The VEN ignores the id, and {@code b} ends within the timeout. Expected: {@code b} is declined or has expired. */
-    @Test
-    @Tag("known-issue")
-    void keepsTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiresTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout(boolean isVenOffline) {
         log.addEffect("b", 10, 110, 121);
         log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
         log.time = toInstant(120).plusSeconds(20);
-
-        pollUntil(toInstant(130));
-
-        assertThat(log.isDeclined("b")).isFalse();
+        pollUntil(toInstant(120).plusSeconds(21));
         assertThat(log.expiredAcknowledgementIds).isEmpty();
+
+        if (isVenOffline) {
+            for (; log.time.isBefore(toInstant(121)); log.time = log.time.plusSeconds(1)) {
+                session.completePendingWork();
+            }
+        } else {
+            pollUntil(toInstant(121));
+        }
+
+        assertThat(log.expiredAcknowledgementIds).containsExactly("b");
+        pollUntil(toInstant(130));
+        assertThat(log.isDeclined("b")).isFalse();
     }
 
     private void restartWithEffectInDoubt() throws IOException {
