@@ -41,5 +41,9 @@ The promise check has lost its exception, and the history checker rejects a 409 
 
 **Test.** `UnavailableHomeTest.reportsNoConflictForAPendingWithdrawalAtARetiredHome` failed without the fix. **Cost.** One comparison for each withdrawal, not timed.
 
+**That fix broke the replay of 0.4.0's logs.** A model that tested it ran `troth audit cross-check` beside members on 0.4.0, and got `the replay differs from the certified header ... in: events_root`.
+A conflict is logged as `CommandRefused` and a 404 is not, so a repeat in a block of version 4 had lost its event. An upgraded replica would have disagreed with its group in the same way. No released fixture has such a repeat.
+The state machine now logs the conflict as 0.4.0 does, and only then replaces the client's error. `RetirementTest.logsTheReleasedRefusalOfAnAbandonedWithdrawal` pins the event, and the archive that had failed replays. The code and the text of every conflict are part of the rules.
+
 **What the clients report**, for a pledge and a withdrawal, in this release and 0.4.0, on real processes. A `troth` command that spans the retirement exits with 75, as an unknown result.
 A Python call that spans it returns its last pending view, before its timeout. A new call of either gets the 404 as a refusal of that call alone, with the message that the home may have applied the request.

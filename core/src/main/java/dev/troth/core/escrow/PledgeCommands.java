@@ -174,9 +174,6 @@ final class PledgeCommands {
                     ERROR_CODE_INVALID_STATE,
                     "pledge " + pledge.getId() + " was replaced by " + successorId + "; withdraw that one instead");
         }
-        if (pledge.hasAbandonedWithdrawal()) {
-            return refuse(Abandonment.MISSING_WITHDRAWAL_ANSWER);
-        }
         if (!pledge.isWithdrawn() && !pledge.isWithdrawalPending()) {
             Participation round = getRound(request.getRoundId());
             ApiError refusal =
@@ -192,6 +189,11 @@ final class PledgeCommands {
                             .build()));
         }
         return reply(pledge.toView());
+    }
+
+    boolean hasAbandonedWithdrawal(String name, Map<String, PledgeNameRow> storedNames) {
+        OwnPledge pledge = findPledge(name, storedNames);
+        return pledge != null && pledge.hasAbandonedWithdrawal();
     }
 
     CommandDecision decideResponse(

@@ -235,6 +235,10 @@ final class Dispatcher {
         CommandResult result = routeCommand(caller, command);
         if (result instanceof CommandResult.Refused(ApiError error) && belongsInOrganizationLog(error.getCode())) {
             actors.organization.recordRefusal(caller, command, error);
+            if (command.hasWithdrawPledge()) {
+                result = new CommandResult.Refused(
+                        actors.escrow.selectWithdrawalError(command.getWithdrawPledge(), input.storedNames, error));
+            }
         }
         deliverLocalMessages();
         return result;

@@ -12,6 +12,7 @@ import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRetire;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createWithdraw;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_RETIRED;
@@ -19,6 +20,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_ABANDONED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INSUFFICIENT_CAPACITY;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
@@ -40,6 +42,7 @@ import dev.troth.proto.Event;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.Round;
 import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.ApiErrors;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -78,6 +81,25 @@ class RetirementTest extends Scenario {
                         .getCode())
                 .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
         submitAccepted("east:other", "small", createFirm("east:plant", 10));
+    }
+
+    /** 0.4.0 logs this event, so its logs replay only if the changed answer leaves the event as it is. */
+    @Test
+    void logsTheReleasedRefusalOfAnAbandonedWithdrawal() {
+        submitAccepted(ROUND, "accepted", createFirm("east:plant", 60));
+        federation.isolate("home", FOREVER);
+        Command withdrawal = createWithdraw(ROUND, "accepted");
+        federation.execute("east", ADMIN, withdrawal);
+        retireOrganization("east", "home");
+
+        CommandResult repeat = federation.execute("east", ADMIN, withdrawal);
+
+        assertThat(getRefusal(repeat).getCode()).isEqualTo(ERROR_CODE_NOT_FOUND);
+        assertThat(federation.getOrganization("east").events)
+                .filteredOn(event -> event.getOrganization().hasCommandRefused())
+                .map(event -> event.getOrganization().getCommandRefused().getRefusal())
+                .containsExactly(ApiErrors.create(
+                        ERROR_CODE_INVALID_STATE, "round home:peak is abandoned, because its home is retired"));
     }
 
     @Test
