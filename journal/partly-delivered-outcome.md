@@ -43,6 +43,7 @@ That run failed three cases of `PartialOutcomeTest`, and the checker's new rule 
 | West reports `ABANDONED` while east reports the outcome | Possible, and not built: see below | `reportsAbandonedAlthoughAnotherMemberHasTheOutcome` |
 | A condition on a total, or the target | The two runs above look the same to east, and the total holds in one. A notice would stop a plant wrongly, so it gets the warning | `onlyWarnsAnEffectThatNeedsTheAbandoningMemberThroughATotalOrAThirdMember` |
 | North's condition names east's pledge, which named west's | East's notice is not a cancellation until its agent declines, and a decline goes only to the home. Members would have to report declines to each other. Not built | The same |
+| An `any_of` names west's pledge and a third member's that was never committed | A model that tested the fix saw this on real processes. The outcome lists the false leaves, but east keeps them only for deferred effects, so that leaf counts as true. Storing them for each round was not tried. The history checker assumes the same | `onlyWarnsAnEffectWhoseOtherAlternativeWasNeverCommitted` |
 
 A member that has the outcome, and abandons only deferred effects or standby, does not say which. Their dependents also get only the warning.
 

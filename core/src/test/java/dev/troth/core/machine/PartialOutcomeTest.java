@@ -197,6 +197,21 @@ class PartialOutcomeTest {
         assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
     }
 
+    @Test
+    @Tag("known-issue")
+    void onlyWarnsAnEffectWhoseOtherAlternativeWasNeverCommitted() {
+        var run = new Run();
+        ConditionList.Builder alternatives =
+                ConditionList.newBuilder().addConditions(NEEDS_WEST).addConditions(requirePledge("north:absent"));
+        run.submitConditional(
+                "east", "any", Condition.newBuilder().setAnyOf(alternatives).build());
+
+        run.loseHomeAfterPartialOutcome();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertOnlyWarned(run, "east");
+    }
+
     private static void assertOnlyWarned(Run run, String organizationId) {
         assertThat(run.listNotices(organizationId)).isEmpty();
         assertThat(run.federation
