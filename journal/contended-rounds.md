@@ -106,11 +106,27 @@ No prediction can be certain. A report is capped at the claim's total, so the ho
 Holding the winner back until the yielding round has aborted needs that owner's report, which is the round trip that yielding saves.
 
 Without any yield, a chain takes about 1.5 round trips a round, and with a `decide_by` of 1 s, 28 of 40 rounds expired and 6 finalized in place of 20, with no fault at all. That is worse than an inversion, in which as many rounds finalize.
-So with `YIELDS_ONLY_NEAR_LIMIT` rounds yield only if some round of the prediction has less than 1 s left for each link before it. A round whose window ends an hour later yields only 3,600 links down a chain.
+So with `YIELDS_ONLY_NEAR_LIMIT` rounds yield only if some round of the prediction has less than 1 s left for each link before it. They also yield [if the chain would outlast grace](#a-chain-that-outlasts-grace-in-rules-version-5).
 
 **Tests.** `GrantPriorityTest.finalizesTheEarlierRoundOfAChainAfterACancellation`, and `ContendedChainTest.decidesAChainAtOnceIfWaitingWouldReachDecideBy`. The remaining inversion has an expected-failure test in `GrantPriorityTest`.
 
-**Cost.** Without a near limit, `ContendedChainTest`'s 40 rounds take 3,295 ms in place of 175 ms. Version 3 takes 3,533 ms.
+**Cost.** Without yields, `ContendedChainTest`'s 40 rounds took 3,295 ms in place of 175 ms. Version 3 takes 3,533 ms.
+
+## A chain that outlasts grace, in rules version 5
+
+**Found by** a model that tested the fixes above. `troth bench gridlock --adjacent 2` finalized 43 of its 96 rounds in place of 48, on an overloaded machine. Late pledges were the first guess,
+but two more runs had none, and each finalized 46.
+
+**Cause.** The chain's limit was a day away, so no round yielded, and it resolved at about 80 ms a round. After `grace` the waiting requests timed out. A round whose report then expected 0 kW
+parked and released its other grant, which the next round committed. The audit bundles showed round 52 parking behind round 51, which aborted 0.6 s later, after round 53 had taken the capacity.
+The earlier tests missed it: with one owner, all requests time out in one block and the order survives.
+
+**Fix.** Rounds also yield if some round of the prediction has at most 250 ms of `grace` for each link before it, which is 12 links by default.
+
+**Tests.** `GrantPriorityTest.finalizesEverySecondRoundOfAChainThatWouldOutlastGrace` fails without it. `ContendedChainTest` now requires the latency of version 4 for its chain that outlasts grace, and `RandomChainTest` requires yields under both versions.
+
+**Cost.** Such a chain can be predicted wrongly again, which takes a cancellation or a fault. A chain that nothing predicts, or whose links take over 250 ms, can still lose its order after `grace`.
+ `GrantPriorityTest.finalizesLaterRoundsOfACappedChainThatOutlastsGrace` is the expected failure.
 
 ## Chains of several homes, in rules version 5
 

@@ -16,7 +16,7 @@ import java.util.function.Function;
 /**
  * Predicts the outcomes of a home's waiting rounds, in priority order, from those that one block has decided. It assumes
  * that a waiting claim can gain only what the home's other rounds release. A wrong prediction changes only which round
- * gets the capacity, so since rules version 5 rounds yield only if waiting could make one of them expire.
+ * gets the capacity, so since rules version 5 rounds yield only if waiting could make one of them expire or time out.
  */
 final class ChainPrediction {
     /** A round nearer to a decision than this has its own answer within two round trips, and so keeps its priority. */
@@ -24,6 +24,9 @@ final class ChainPrediction {
 
     /** Exceeds the time of one link of a chain, which is about 1.5 round trips. */
     private static final long MAX_LINK_MILLIS = 1_000;
+
+    /** Below {@link #MAX_LINK_MILLIS}, because a timeout costs a round only its priority, as a wrong prediction does. */
+    private static final long LINK_MILLIS_WITHIN_GRACE = 250;
 
     /** In pledges and claims. A longer chain continues at its next decision. */
     private static final int MAX_WORK = 5_000;
@@ -119,10 +122,12 @@ final class ChainPrediction {
         return events;
     }
 
-    /** Returns whether the chain reaches the round before its limit if no round yields. */
+    /** Returns whether the chain reaches the round before its limit and its requests' timeout if no round yields. */
     private static boolean canAwaitChain(PredictedRound predicted, HomeContext home) {
+        ClosingRound round = predicted.round;
         return home.blockRules().has(Feature.YIELDS_ONLY_NEAR_LIMIT)
-                && home.nowMillis() + predicted.depth * MAX_LINK_MILLIS < ClosingTimes.getLimitMillis(predicted.round);
+                && home.nowMillis() + predicted.depth * MAX_LINK_MILLIS < ClosingTimes.getLimitMillis(round)
+                && predicted.depth * LINK_MILLIS_WITHIN_GRACE < round.getTerms().getGraceMillis();
     }
 
     private PredictedRound addRound(ClosingRound round, List<Claim> claims) {

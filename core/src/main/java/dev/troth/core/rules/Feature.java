@@ -223,7 +223,7 @@ public enum Feature {
     PROTECTED_SUBSETS(5),
     /** An intent prevents no recall, and only capacity that is not attainable makes a pledge CAPACITY_TAKEN. */
     ADVISORY_INTENTS(5),
-    /** The rounds of a chain yield only if one of them could otherwise reach its limit. */
+    /** The rounds of a chain yield only if one of them could otherwise reach its limit or outlast its grace. */
     YIELDS_ONLY_NEAR_LIMIT(5),
     /** Locks and grants have one order of priority. */
     MERGED_PRIORITY(5),

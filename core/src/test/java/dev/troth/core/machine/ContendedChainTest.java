@@ -54,7 +54,7 @@ class ContendedChainTest extends Scenario {
                         .mapToObj(index -> index % 2 == 0 ? ROUND_STATUS_FINALIZED : ROUND_STATUS_ABORTED)
                         .toList());
 
-        if (initialRules == Rules.VERSION_4) {
+        if (usesGrants()) {
             assertThat(roundIds).allMatch(id -> getRound(id).getDecidedAtMillis() < DEADLINE + 4 * REPLY_MILLIS);
         } else {
             assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));

@@ -170,6 +170,40 @@ class GrantPriorityTest extends Scenario {
     }
 
     @Test
+    void finalizesEverySecondRoundOfAChainThatWouldOutlastGrace() {
+        assertThat(listFinalizedIndexesOfLongChain(createRoundTerms(20)))
+                .isEqualTo(IntStream.range(0, 30).mapToObj(index -> 2 * index).toList());
+    }
+
+    /** Expected failure: a cap prevents the prediction, so requests time out, and later rounds precede the parked ones. */
+    @Test
+    @Tag("known-issue")
+    void finalizesLaterRoundsOfACappedChainThatOutlastsGrace() {
+        assertThat(listFinalizedIndexesOfLongChain(createRoundTerms(20).setCapKw(20)))
+                .anyMatch(index -> index % 2 == 1);
+    }
+
+    /** The home owns every third resource, and requests it later than the others, so the requests time out at different times. */
+    private List<Integer> listFinalizedIndexesOfLongChain(RoundTerms.Builder terms) {
+        List<String> resourceIds = IntStream.rangeClosed(0, 60)
+                .mapToObj(index -> (index % 3 == 0 ? "home:r" : "east:r") + index)
+                .toList();
+        resourceIds.forEach(id -> putResources(10, id));
+        IntStream.range(0, 60)
+                .forEach(index -> federation.openRound("home:c" + (100 + index), terms.setGraceMillis(1_000)));
+        federation.runFor(REPLY_MILLIS);
+        for (int index = 0; index < 60; index++) {
+            submitPledge("home:c" + (100 + index), "a" + index, createShared(resourceIds.get(index), 10));
+            submitPledge("home:c" + (100 + index), "b" + index, createShared(resourceIds.get(index + 1), 10));
+        }
+        federation.runUntil(DEADLINE + 60_000);
+        return IntStream.range(0, 60)
+                .filter(index -> getRound("home:c" + (100 + index)).getStatus() == ROUND_STATUS_FINALIZED)
+                .boxed()
+                .toList();
+    }
+
+    @Test
     void stopsAwaitingTheRequestOfAnUnreachableHome() {
         List<String> roundIds = openChain(2, /* alternatesHomes= */ true, createRoundTerms(20));
         federation.pause("home", DEADLINE + 60_000);

@@ -99,7 +99,7 @@ class RandomChainTest {
                 yieldingRunCount.incrementAndGet();
             }
         });
-        checkYieldingRunCount(yieldingRunCount.get(), 11);
+        assertThat(yieldingRunCount.get()).isGreaterThanOrEqualTo(11);
     }
 
     @ParameterizedTest
@@ -147,15 +147,7 @@ class RandomChainTest {
             workload.federation.runUntil(DEADLINE + 120_000);
             Promises.checkAll(workload.federation);
         });
-        checkYieldingRunCount(yieldingRunCount.get(), 3);
-    }
-
-    /** Since version 5 these rounds never yield, because their limit is an hour later. */
-    private void checkYieldingRunCount(int runCount, int minVersion4Count) {
-        if (rules == Rules.VERSION_4) {
-            assertThat(runCount).isGreaterThanOrEqualTo(minVersion4Count);
-        } else {
-            assertThat(runCount).isZero();
-        }
+        // Version 5 yields only in the runs whose chains would outlast grace.
+        assertThat(yieldingRunCount.get()).isGreaterThanOrEqualTo(rules == Rules.VERSION_4 ? 3 : 1);
     }
 }
