@@ -21,4 +21,22 @@ The home's last outcomes of a common deadline come about 40 ms later (medians), 
 No other difference exceeds the spread between runs.
 
 **Not measured.** This workload has no faults. It does not show the double writes while a member is incomplete, the probes of 60 organizations, or a hard selection, which can take seconds.
-The journal of each bug has those costs, mostly argued. Fixes that followed 8b00a383 were not measured.
+The journal of each bug has those costs, mostly argued. Fixes that followed 8b00a383 were measured only under contention.
+
+## Contended rounds
+
+Release 0.4.0 and commit 6b37b005 ran alternately, three times each, on the same kind of machine. The replicas were cold, so the times are higher than those in [performance.md](../docs/performance.md).
+
+```sh
+./troth bench gridlock --adjacent 2 --organizations 4 --heap 2g --warmup 3 --no-replay --jvm-option=-Dtroth.warmup=false   # and --contended 100
+```
+
+| Measure | 0.4.0 | 6b37b005 |
+| --- | --- | --- |
+| A chain of 96 rounds: deadline to effect, p99, ms | 293, 324, 335 | 3,028, 1,850, 1,998 |
+| Its finalized rounds | 48, 47, 48 | 48, 48, 48 |
+| 300 rounds that share all capacity: deadline to effect, p99, ms | 1,293, 1,259, 1,129 | 1,305, 1,306, 1,218 |
+| Their finalized rounds | 5, 5, 5 | 5, 5, 5 |
+
+Every run was correct. The chain took six times as long, because [an intent no longer takes capacity](pledge-taken-by-an-intent.md), so its rounds were decided in order.
+Commit 86485c2b then let a chain of this length [yield](contended-rounds.md) again. It was not part of this comparison.
