@@ -107,7 +107,9 @@ class ContendedChainTest extends Scenario {
 
     @Test
     void usesTheCapacityOfARoundThatFailsAgainstThePrediction() throws VerificationException {
-        List<String> roundIds = openChain(7, _ -> "home", createRoundTerms(20).setDecideByMillis(DEADLINE + 2_000));
+        // From rules version 5, a chain this short yields only if waiting could reach decide_by.
+        long decideByMillis = initialRules.includes(Rules.VERSION_5) ? DEADLINE + 2_000 : 0;
+        List<String> roundIds = openChain(7, _ -> "home", createRoundTerms(20).setDecideByMillis(decideByMillis));
         while (federation.getTimeMillis() < DEADLINE + 1_000
                 && !hasRoundEvent(roundIds.getFirst(), RoundEvent::hasDecided)) {
             federation.runUntil(Math.max(DEADLINE, federation.getTimeMillis() + 1));
