@@ -233,15 +233,14 @@
 
 ## Performance
 
-[aligned-deadlines](aligned-deadlines.md), [api-cost](api-cost.md), [block-cost](block-cost.md), [block-latency](block-latency.md),
-[block-pacing](block-pacing.md), [cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md),
-[cost-of-release-0.5-fixes](cost-of-release-0.5-fixes.md), [cost-of-rules-2](cost-of-rules-2.md), [cost-of-the-fixes](cost-of-the-fixes.md),
-[damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md), [home-pledge-cost](home-pledge-cost.md),
-[jvm-options](jvm-options.md), [one-machine-earlier-builds](one-machine-earlier-builds.md), [one-machine-earlier-releases](one-machine-earlier-releases.md),
-[one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md), [pledge-cost-version-4](pledge-cost-version-4.md),
-[pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [settled-round-reads](settled-round-reads.md),
+[aligned-deadlines](aligned-deadlines.md), [api-cost](api-cost.md), [block-cost](block-cost.md), [block-latency](block-latency.md), [block-pacing](block-pacing.md),
+[cheaper-rules-2](cheaper-rules-2.md), [closing-trace](closing-trace.md), [cost-of-release-0.5-fixes](cost-of-release-0.5-fixes.md), [cost-of-rules-2](cost-of-rules-2.md),
+[cost-of-the-fixes](cost-of-the-fixes.md), [damaged-start-up-cache](damaged-start-up-cache.md), [fold-cost](fold-cost.md), [growth](growth.md),
+[home-pledge-cost](home-pledge-cost.md), [jvm-options](jvm-options.md), [one-machine-earlier-builds](one-machine-earlier-builds.md),
+[one-machine-earlier-releases](one-machine-earlier-releases.md), [one-machine-throughput](one-machine-throughput.md), [peer-cpu](peer-cpu.md),
+[pledge-cost-version-4](pledge-cost-version-4.md), [pledge-layout](pledge-layout.md), [recovery-time](recovery-time.md), [settled-round-reads](settled-round-reads.md),
 [sixty-organizations](sixty-organizations.md), [sixty-organizations-version-4](sixty-organizations-version-4.md), [slice-verification](slice-verification.md),
-[start-up](start-up.md), [state-layout](state-layout.md)
+[start-up](start-up.md), [state-layout](state-layout.md), [where-the-time-goes](where-the-time-goes.md)
 
 ## Testing and verification
 
