@@ -48,6 +48,7 @@ final class OrganizationModel {
     long version5Millis = Long.MAX_VALUE;
 
     private final OwnerReachabilityChecker owners;
+    private final WarningDelayChecker warningDelays;
     private final Set<String> faultyIds;
     private final Violations violations;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
@@ -64,6 +65,7 @@ final class OrganizationModel {
         this.retirements = new RetirementModel(id, violations);
         this.home = new HomeModel(id, violations);
         this.owners = new OwnerReachabilityChecker(home.probes, retirements, violations);
+        this.warningDelays = new WarningDelayChecker(violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(id, participations, effects, violations);
     }
@@ -94,6 +96,7 @@ final class OrganizationModel {
         block.getOutgoingList().forEach(this::checkStreamSequence);
         changedRounds.forEach(RoundModel::endBlock);
         changedRounds.stream().filter(RoundModel::hasDelayedNotice).forEach(delayedNoticeRounds::add);
+        changedRounds.forEach(warningDelays::addRound);
         changedRounds.clear();
         if (context.getVersion().includesVersion2()) {
             effects.endBlock(context);
@@ -106,6 +109,7 @@ final class OrganizationModel {
             delayedNoticeRounds.removeIf(round -> !round.hasDelayedNotice());
             new GrantMessageChecker(id, context, violations).check(events);
             retirements.endBlock(context);
+            warningDelays.endBlock(context);
         }
         if (context.getVersion().includesVersion5()) {
             version5Millis = Math.min(version5Millis, context.getTimeMillis());

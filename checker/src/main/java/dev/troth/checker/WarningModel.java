@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the acknowledgements of a version 4 round at its home, and checks its warnings. */
 final class WarningModel {
@@ -106,16 +107,26 @@ final class WarningModel {
 
     /** Checks that the last warning, or the absence of one, is accurate if an update was due by {@code timeMillis}. */
     void checkIsCurrent(long timeMillis) {
-        // The home's delay grows with the size of the round. This is an upper bound.
-        long delayMillis = MIN_UPDATE_DELAY_MILLIS + round.sumOfferBytes() / OFFER_BYTES_PER_DELAY_MILLISECOND;
-        if (Math.max(getTimeoutMillis(), changeMillis + delayMillis) > timeMillis) {
+        if (Math.max(getTimeoutMillis(), changeMillis + getMaxUpdateDelayMillis()) > timeMillis) {
             return;
         }
-        Warning expected = computeWarning();
-        if (!isKnown(expected)) {
-            violations.add(WARNINGS, "round %s did not send the warning %s", round.id, Json.print(expected));
+        Warning missing = findMissingWarning();
+        if (missing != null) {
+            violations.add(WARNINGS, "round %s did not send the warning %s", round.id, Json.print(missing));
         }
+    }
+
+    /** Returns null if the last warning, or the absence of one, is accurate. */
+    @Nullable
+    Warning findMissingWarning() {
+        Warning expected = computeWarning();
         round.releaseSolver();
+        return isKnown(expected) ? null : expected;
+    }
+
+    /** The home's delay grows with the size of the round. */
+    long getMaxUpdateDelayMillis() {
+        return MIN_UPDATE_DELAY_MILLIS + round.sumOfferBytes() / OFFER_BYTES_PER_DELAY_MILLISECOND;
     }
 
     /** Returns the home and each owner of a committed pledge. */
@@ -206,7 +217,8 @@ final class WarningModel {
         return pledge.acknowledged && !expiredNumbers.get(pledge.number);
     }
 
-    private long getTimeoutMillis() {
+    /** Returns {@link Long#MAX_VALUE} unless the round is finalized. */
+    long getTimeoutMillis() {
         if (round.outcome == null || round.outcome.getStatus() != ROUND_STATUS_FINALIZED) {
             return Long.MAX_VALUE;
         }
