@@ -102,24 +102,22 @@ public final class RoundAdmission {
                     "audience needs rules version 4, which has the warnings; start, upgrade or leave out "
                             + ViewText.truncate(String.join(", ", outdatedIds)));
         }
-        // The timeout runs from the decision, for which the home may use all of its grace.
-        long decisionMillis = Math.min(
-                terms.getDeadlineMillis() + terms.getGraceMillis(),
-                terms.getDecideByMillis() == 0 ? Long.MAX_VALUE : terms.getDecideByMillis());
-        long earliestStartMillis = decisionMillis
-                + terms.getAcknowledgeWithinMillis()
-                + Limits.DELIVERY_MARGIN_MILLIS
-                + Limits.STAND_DOWN_LEAD_MILLIS;
-        if (log.getRules().has(Feature.CHECKED_ACKNOWLEDGEMENT_LEAD)
-                && terms.getRequiredKw() != 0
-                && terms.getAcknowledgeWithinMillis() != 0
-                && terms.getWindow().getStartMillis() <= earliestStartMillis) {
-            return Refusals.refuse(
-                    ERROR_CODE_INVALID_ARGUMENT,
-                    "acknowledge_within=" + Duration.ofMillis(terms.getAcknowledgeWithinMillis())
-                            + " ends too late for required_kw to stand the round down, if the decision takes grace="
-                            + Duration.ofMillis(terms.getGraceMillis()) + "; shorten either, or set window.start after "
-                            + Instant.ofEpochMilli(earliestStartMillis));
+        long latestDecideByMillis = RoundOptions.getLatestDecideByMillis(terms, log.getRules());
+        if (terms.getDecideByMillis() > latestDecideByMillis) {
+            return refuseAcknowledgementTimeout(
+                    terms,
+                    "can be as late as decide_by=" + Instant.ofEpochMilli(terms.getDecideByMillis())
+                            + "; start the window later, or set decide_by to at most "
+                            + Instant.ofEpochMilli(latestDecideByMillis));
+        }
+        // The default decide_by must leave the home all of its grace.
+        long excessMillis = terms.getDeadlineMillis() + terms.getGraceMillis() - latestDecideByMillis;
+        if (terms.getDecideByMillis() == 0 && excessMillis >= 0) {
+            return refuseAcknowledgementTimeout(
+                    terms,
+                    "takes grace=" + Duration.ofMillis(terms.getGraceMillis())
+                            + "; shorten either, or set window.start after "
+                            + Instant.ofEpochMilli(terms.getWindow().getStartMillis() + excessMillis));
         }
         long minSpanMillis = Limits.MIN_CLOSING_MILLIS + Limits.DELIVERY_MARGIN_MILLIS;
         long earliestEndMillis = terms.getDeadlineMillis() + minSpanMillis;
@@ -156,6 +154,14 @@ public final class RoundAdmission {
                             + " now; retry after rounds have closed, or leave it out of the audience");
         }
         return null;
+    }
+
+    private static CommandResult refuseAcknowledgementTimeout(RoundTerms terms, String decisionDescription) {
+        return Refusals.refuse(
+                ERROR_CODE_INVALID_ARGUMENT,
+                "acknowledge_within=" + Duration.ofMillis(terms.getAcknowledgeWithinMillis())
+                        + " ends too late for required_kw to stand the round down, if the decision "
+                        + decisionDescription);
     }
 
     /** Returns those of {@code memberIds} that would take a new round to rules without warnings. */

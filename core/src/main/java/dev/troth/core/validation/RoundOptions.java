@@ -32,6 +32,29 @@ public final class RoundOptions {
         return terms.getStandbyKw() != 0 || terms.getAcknowledgeWithinMillis() != 0;
     }
 
+    /**
+     * Returns from when a decision leaves too little time to stand the round down for an unacknowledged effect, or {@link
+     * Long#MAX_VALUE} if {@code terms} ask for no such stand-down.
+     */
+    public static long getLatestDecideByMillis(RoundTerms terms, Rules blockRules) {
+        return terms.getRequiredKw() == 0
+                        || terms.getAcknowledgeWithinMillis() == 0
+                        || !blockRules.has(Feature.CHECKED_ACKNOWLEDGEMENT_LEAD)
+                ? Long.MAX_VALUE
+                : terms.getWindow().getStartMillis()
+                        - Limits.STAND_DOWN_LEAD_MILLIS
+                        - Limits.DELIVERY_MARGIN_MILLIS
+                        - terms.getAcknowledgeWithinMillis();
+    }
+
+    /** Sets an absent {@code decide_by} to {@link #getLatestDecideByMillis}, because a parked round can decide at any time. */
+    public static RoundTerms applyDefaultDecideBy(RoundTerms terms, Rules blockRules) {
+        long latestMillis = getLatestDecideByMillis(terms, blockRules);
+        return terms.getDecideByMillis() != 0 || latestMillis == Long.MAX_VALUE
+                ? terms
+                : terms.toBuilder().setDecideByMillis(latestMillis).build();
+    }
+
     /** Returns why the round refuses {@code pledge}, whose resource has {@code product} and {@code zone}; or null. */
     public static @Nullable ApiError checkPledge(
             RoundTerms round, Rules rules, PledgeTerms pledge, String product, String zone) {

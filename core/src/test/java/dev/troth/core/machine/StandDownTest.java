@@ -13,6 +13,7 @@ import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_STAND_DOWN;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
@@ -34,9 +35,11 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
+import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandDownTest extends ContingencyScenario {
     private static final Caller NIGHT_SHIFT = createCaller("night-shift", ROLE_OPERATOR);
@@ -221,43 +224,64 @@ class StandDownTest extends ContingencyScenario {
     }
 
     @Test
-    void standsDownForASilentPlantIfTheDecisionIsWithinGrace() {
-        decideWithSilentBattery(/* reconnectMillis= */ DEADLINE + 1_000);
+    void refusesADecideByThatPermitsADecisionTooLateForAStandDown() {
+        ApiError refusal = getRefusal(federation.execute(
+                "home", OPERATOR, createOpen(ROUND, createShortLeadTerms().setDecideByMillis(DEADLINE + 4_001))));
 
-        assertThat(getRound(ROUND).hasStandDown()).isTrue();
+        assertThat(refusal.getMessage()).contains("decide_by=" + Instant.ofEpochMilli(DEADLINE + 4_001));
+        assertThat(refusal.getMessage()).endsWith("at most " + Instant.ofEpochMilli(DEADLINE + 4_000));
+        openRound(ROUND, createShortLeadTerms().setDecideByMillis(DEADLINE + 4_000));
     }
 
-    /** The round has no {@code decide_by}, and parks. Expected: the smelter does not run without {@code required_kw}. */
     @Test
-    @Tag("known-issue")
-    void missesTheStandDownForASilentPlantIfTheRoundParks() {
-        decideWithSilentBattery(/* reconnectMillis= */ DEADLINE + 20_000);
+    void acceptsARepeatOfTermsThatGotTheDefaultDecideBy() {
+        openRound(ROUND, createShortLeadTerms());
 
-        assertThat(getRound(ROUND).hasStandDown()).isFalse();
-        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
-        assertThat(getPledge("east:smelter").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
+        openRound(ROUND, createShortLeadTerms());
+
+        assertThat(getRound("east", ROUND).getTerms().getDecideByMillis()).isEqualTo(DEADLINE + 4_000);
     }
 
-    /** The battery's owner is isolated from the deadline until {@code reconnectMillis}. Returns at the window's start. */
-    private void decideWithSilentBattery(long reconnectMillis) {
-        long startMillis = DEADLINE + 45_000;
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 3_700})
+    void standsDownForASilentPlantIfTheDecisionIsWithinGraceOrFollowsAPark(long outageMillis) {
+        closeWithIsolatedBattery(DEADLINE + outageMillis);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter");
+
+        federation.runUntil(DEADLINE + 45_000);
+
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+        assertThat(getPledge("east:smelter").getDeclineCause()).isEqualTo(DECLINE_CAUSE_STAND_DOWN);
+    }
+
+    @Test
+    void expiresARoundThatParksUntilASilentPlantCouldNoLongerStandItDown() {
+        closeWithIsolatedBattery(DEADLINE + 20_000);
+
+        assertThat(getRound(ROUND).getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
+        assertThat(listEffects("east")).isEmpty();
+        assertThat(listNotices()).isEmpty();
+        assertThat(getHeldKw("east:smelter")).isZero();
+    }
+
+    /** A decision must precede {@code DEADLINE + 4_000} to leave time for a stand-down. */
+    private static RoundTerms.Builder createShortLeadTerms() {
+        return createRoundTerms(800)
+                .setRequiredKw(800)
+                .setGraceMillis(3_000)
+                .setAcknowledgeWithinMillis(6_000)
+                .setWindow(Window.newBuilder().setStartMillis(DEADLINE + 45_000).setEndMillis(DEADLINE + HOUR));
+    }
+
+    /** The battery's owner is isolated from the deadline until {@code reconnectMillis}. */
+    private void closeWithIsolatedBattery(long reconnectMillis) {
         putResources(500, "east:smelter", "west:battery");
-        openRound(
-                ROUND,
-                createRoundTerms(800)
-                        .setRequiredKw(800)
-                        .setGraceMillis(3_000)
-                        .setAcknowledgeWithinMillis(6_000)
-                        .setWindow(
-                                Window.newBuilder().setStartMillis(startMillis).setEndMillis(startMillis + HOUR)));
+        openRound(ROUND, createShortLeadTerms());
         submitAccepted(ROUND, "smelter", createFirm("east:smelter", 400));
         submitAccepted(ROUND, "battery", createShared("west:battery", 400));
         federation.runUntil(DEADLINE - 1);
         federation.isolate("west", reconnectMillis);
         federation.runUntil(reconnectMillis + 1_000);
-        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(800);
-        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter");
-        federation.runUntil(startMillis);
     }
 
     @Test
