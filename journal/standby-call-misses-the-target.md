@@ -50,6 +50,31 @@ The same holds for the notice: it is final, so a target that needs the notified 
 **Tests.** In `StandbyTest`, `callsTheLargestStandbyIfItsOwnerReturnsAfterTheNotice` asserted 450 kW before, and now has 650 kW. `restoresTheTargetIfItsOnlySufficientOwnerReturnsLongBeforeTheStart` has no condition, and reaches the target.
 `sendsTheNoticeAfter15SecondsAndCallsSmallerStandby10MinutesBeforeTheStart` replaces `endsTheWaitForAStoppedOwnerAfter15Seconds`.
 
+### Why the notice does not wait longer
+
+A later model tested that argument. `callsTheLargestStandbyIfItsOwnerReturnsAfterTheNotice` and `sendsTheNoticeAfter15SecondsAndCallsSmallerStandby10MinutesBeforeTheStart` are such a pair of runs: they are equal for 20 s after the decline, when the owner returns in the first.
+The first reaches 850 kW only if the hydro plant has no notice by then. That leaves these choices.
+
+| Choice | Result if the owner stays down |
+| --- | --- |
+| The notice waits until 10 minutes before the start | The hydro plant learns of its cancellation 49 minutes after the decline, or a day later for a round of the next day. `remaining_kw` stays at 800 kW meanwhile (argued) |
+| Only the effects that the answer could restore wait | The same for those plants, which are the ones that the notice is for (argued) |
+| The home calls the overdue owner when the wait ends | Its 450 kW count toward `max_kw` permanently, so the running standby cannot be called. The hydro plant gets no notice, and runs with a false condition (argued) |
+| A call reinstates a notified effect | Agents of every release treat the notice as final, and have released the plant (argued) |
+
+Each breaks the promise of a prompt and final notice, and moves the fault to an owner that returns just after the new limit. The 650 kW are the most that fit after the notice, because both standby pledges together would exceed `max_kw`.
+
+## A notice did not wait while the target held
+
+**Found by** a model that read the rules beside the manual. A test confirmed it: a factory needed 400 kW in a zone, the plant there declined, and the round still met its target. The standby that restores the zone required a battery whose owner was paused for 3 s.
+The factory got a final `CONDITION_LOST` as soon as that owner was overdue.
+
+**Cause.** The wait compared totals only up to the target, which predates the calls that restore a condition.
+
+**Fix.** If the target is met, the home also waits if the answer would let more kW of the existing effects hold. The bound of the wait is the same. The history checker permits the wait for a false condition as it does for a missed target.
+
+**Test.** `StandbyTest.waitsUpTo15SecondsForAnOverdueOwnerThatCanRestoreAConditionWhileTheTargetHolds`. **Cost.** If the owner stays down, that notice comes up to 15 s later, and the plant has a warning meanwhile.
+
 ## A search that gives up
 
 The call, notice or stand-down that follows such a search has `standby_search_limited` in the home's event, which sets the view's flag, and `troth audit explain` prints it. Owners do not get the field. `StandbySearchLimitTest` shows it.

@@ -162,7 +162,7 @@ final class ContingencyModel {
                                         .getEvidence(pledge.organizationId)
                                         .getOverdue())
                 && canCall(home.timeMillis)
-                && round.getSolver().sumCalledKw(solveExpected()) < terms.getTargetKw();
+                && hasShortfall();
     }
 
     /** Returns the definition of the next call, if no owner is silent or overdue. */

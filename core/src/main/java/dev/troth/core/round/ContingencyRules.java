@@ -184,8 +184,11 @@ final class ContingencyRules {
             // A call, a notice and a stand-down are final, so they wait if an answer would allow a better call.
             StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
             long currentKw = call == null ? remainingKw : call.getRemainingKw();
+            long holdingKw = call == null ? remainingKw : computeHoldingKw(call);
             awaitsOwners = callIfAnswered != null
-                    && currentKw < Math.min(terms.getTargetKw(), callIfAnswered.getRemainingKw())
+                    && (currentKw < terms.getTargetKw()
+                            ? currentKw < callIfAnswered.getRemainingKw()
+                            : holdingKw < computeHoldingKw(callIfAnswered))
                     && (!mayStandDown || callIfAnswered.getRemainingKw() >= terms.getRequiredKw());
             if (awaitsOwners) {
                 return null;
@@ -229,8 +232,7 @@ final class ContingencyRules {
             return false;
         }
         long uncalledKw = committed.getTotalKw(committed.solve(live));
-        if (uncalledKw < terms.getRequiredKw()
-                || call.getRemainingKw() > uncalledKw + sumCalledKw(call, new BitSet(0))) {
+        if (uncalledKw < terms.getRequiredKw() || computeHoldingKw(call) > uncalledKw) {
             return false;
         }
         StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
@@ -243,6 +245,11 @@ final class ContingencyRules {
 
     private long getPartialCallMillis() {
         return terms.getWindow().getStartMillis() - PARTIAL_CALL_LEAD_MILLIS;
+    }
+
+    /** Returns the kW of the effects that precede {@code call} and hold after it, which includes those that it restores. */
+    private static long computeHoldingKw(StandbyCall call) {
+        return call.getRemainingKw() - sumCalledKw(call, new BitSet(0));
     }
 
     private static long sumCalledKw(StandbyCall call, BitSet omitted) {

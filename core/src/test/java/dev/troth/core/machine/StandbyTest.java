@@ -426,6 +426,42 @@ class StandbyTest extends ContingencyScenario {
         assertThat(listEffects("west")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 20_000})
+    void waitsUpTo15SecondsForAnOverdueOwnerThatCanRestoreAConditionWhileTheTargetHolds(long pauseMillis) {
+        putResources(400, "home:base", "east:factory", "north:battery");
+        putResource("home:plant", createResourceTerms(400).setZone("coast"));
+        putResource("west:peaker", createResourceTerms(400).setZone("coast"));
+        openRound(ROUND, createRoundTerms(400).setCapKw(900).setStandbyKw(500));
+        Condition.Builder zoneTotal = Condition.newBuilder();
+        zoneTotal.getZoneTotalAtLeastBuilder().setZone("coast").setKw(400);
+        submitAccepted(ROUND, "base", createFirm("home:base", 400));
+        submitAccepted(ROUND, "plant", createFirm("home:plant", 400));
+        submitAccepted(ROUND, "factory", createFirm("east:factory", 100).setCondition(zoneTotal));
+        submitAccepted(
+                ROUND,
+                "battery",
+                createFirm("north:battery", 100).setPricePerMwh(20).setStandby(true));
+        submitAccepted(
+                ROUND,
+                "peaker",
+                createFirm("west:peaker", 400)
+                        .setPricePerMwh(30)
+                        .setStandby(true)
+                        .setCondition(Condition.newBuilder().setRequiresResource("north:battery")));
+        federation.runUntil(DEADLINE + 300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "home:base", "home:plant", "east:factory");
+        federation.runUntil(DEADLINE + 60_000);
+        federation.pause("north", DEADLINE + 60_000 + pauseMillis);
+
+        respond(EFFECT_RESPONSE_DECLINED, "home:plant");
+        federation.runUntil(DEADLINE + 75_500);
+
+        boolean isRestored = pauseMillis < 15_000;
+        assertThat(getPledge("east:factory").getConditionLost()).isEqualTo(!isRestored);
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(isRestored ? 1_000 : 400);
+    }
+
     @Test
     void lowersTheCheaperOfTwoDivisiblePledgesToPreventAStandDown() {
         putResource("east:plant", createResourceTerms(400).setZone("north"));
