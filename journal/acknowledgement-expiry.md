@@ -34,15 +34,29 @@ An expiry that is still in force at the window's end is permanent, so the round'
 A single runner that dies [in the last 15 s before the start](runner-dies-before-start.md), or in the window, is still "a plant that fails without declining". It may serve thousands of effects of one window. A renewal for each would take longer than the validity, and warn of healthy plants.
 That needs one renewal for each agent instead of each effect, which is a new request, and was not attempted. A pair already sends a request for each effect at the start. Any agent can send `valid_for` itself.
 
-An owner sends no report to a home of version 4, and reports only changes. So an expiry that precedes the home's upgrade warns nobody afterwards either.
-`neverReportsAnExpiryThatPrecedesTheUpgradeOfTheHome` shows that. A fix needs the owner to keep its unreported expiries until the home certifies version 5, and was not attempted.
-
 The warning of an unclaimed effect follows the start by the home's delay of 0.1 s and its delivery. It cannot precede the start, because the claim is due 5 s before it, and a failover may delay it.
 
 ## A claim from before the upgrade never expired
 
 A model that tested this fix upgraded both organizations during a window, and then killed a claimant. Its effect from after the owner's upgrade warned. Its effect from before stayed assured, because the runner scheduled no renewal under version 4.
 A claimant now reads the status every 30 s until version 5 is active, and then renews. `pair-across-activation` fails without that.
+
+## An expiry before the home's upgrade was never reported
+
+An owner sends no report to a home of version 4, and reported only changes. So an effect whose acknowledgement had expired by then stayed assured after the home's upgrade. The model that wrote the feature found it by reading.
+
+**Fix.** An expiry that cannot be reported keeps its timer, which fires every 5 s until the home has certified version 5 or the window ends. It then sends the report once, without a second event. A renewal removes that timer like any other.
+A table of unreported expiries that the upgrade drains would avoid the repeats, but needs a new table and its own work bound for a state that lasts one upgrade.
+
+`reportsAnExpiryThatPrecedesTheUpgradeOfTheHomeUnlessItIsRenewed` fails without it. **Cost** (argued): one timer and one read of the round every 5 s for each such effect, which is less than its renewals took. The warning follows the upgrade by up to 5 s plus the owner's next message from the home.
+
+## Throttling expired healthy effects
+
+A model that read `RetiredRowBudget` suspected it, and a test confirmed it. With nine rounds whose pages have 4.7 MB each, an agent renewed on time, the budget refused the ninth renewal as `OVERLOADED`, and that acknowledgement expired.
+
+**Cause.** The budget exempted an acknowledgement only while `acknowledge_within` ran. **Fix.** It also exempts one whose effect has a validity timer. Refusing it saved nothing, because the expiry reads the same rows and also writes them.
+
+`LargeRowTest.throttlesNoRenewalOfAnAcknowledgementThatCanExpire` fails without it. **Cost** (argued): renewals can read more than the budget's 64 MiB between two checkpoints, at most the pages of the effects that have a timer. They are still charged, so the token's other commands wait.
 
 ## Tests
 
@@ -51,7 +65,7 @@ The scenario files `pair-claimant-dies`, `pair-misses-window` and `pair-across-a
 
 On real replicas, with a validity of 12 s, a dependent was warned 7.3 s into the window after a claimant was killed, and 0.2 s into it when a pair had lost its link. Pausing each replica in turn for 15 s warned of neither a Java nor a Python claimant.
 
-The checker cannot see a command's result. It counts each acknowledgement of an admin or of the resource's agent, so a logged renewal that is refused for its token or for overload would make it report an early expiry.
+The checker cannot see a command's result. It counts each acknowledgement of an admin or of the resource's agent, so a logged renewal that is refused, for example for its token, would make it report an early expiry.
 
 ## Cost
 

@@ -77,6 +77,10 @@ final class EscrowRecorder {
         locks.scheduleTimer(resource);
     }
 
+    EscrowMessages getMessages() {
+        return messages;
+    }
+
     /** Logs the state of each live actor. */
     void logState() {
         List<Participation> liveRounds = rounds.listLive();

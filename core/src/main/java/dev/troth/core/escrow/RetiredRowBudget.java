@@ -41,12 +41,18 @@ final class RetiredRowBudget {
     private final ActorTable<Participation> rounds;
     private final PledgeIndexes indexes;
     private final DeclineTimers timers;
+    private final ValidityTimers validityTimers;
     private final Set<Row> chargedRows = new HashSet<>();
     private final Map<String, Long> usedBytesByToken = new HashMap<>();
     private long usedBytes;
 
-    RetiredRowBudget(ActorTable<Participation> rounds, PledgeIndexes indexes, DeclineTimers timers) {
+    RetiredRowBudget(
+            ActorTable<Participation> rounds,
+            PledgeIndexes indexes,
+            DeclineTimers timers,
+            ValidityTimers validityTimers) {
         this.timers = timers;
+        this.validityTimers = validityTimers;
         this.rounds = rounds;
         this.indexes = indexes;
     }
@@ -86,8 +92,8 @@ final class RetiredRowBudget {
     }
 
     /**
-     * A decline reports that a plant has tripped. An acknowledgement that waited could miss {@code acknowledge_within},
-     * whose timer would then read and write the same rows.
+     * A decline reports that a plant has tripped. An acknowledgement that waited could miss {@code acknowledge_within}
+     * or the previous one's {@code valid_for}, whose timer would then read and write the same rows.
      */
     private boolean isUrgent(Command command, Map<String, PledgeNameRow> storedNames, Rules rules) {
         if (command.getRespondToEffect().getResponse() == EffectResponse.EFFECT_RESPONSE_DECLINED) {
@@ -96,7 +102,9 @@ final class RetiredRowBudget {
         NameBinding binding = command.hasRespondToEffect() && rules.has(Feature.UNTHROTTLED_ACKNOWLEDGEMENTS)
                 ? indexes.getNames().find(getTargetName(command), storedNames)
                 : null;
-        return binding != null && timers.hasAcknowledgementTimer(binding.roundId(), binding.index());
+        return binding != null
+                && (timers.hasAcknowledgementTimer(binding.roundId(), binding.index())
+                        || validityTimers.hasTimer(binding.roundId(), binding.index()));
     }
 
     private List<Row> listRows(Command command, String roundId, Map<String, PledgeNameRow> storedNames) {

@@ -18,7 +18,8 @@ import java.util.Objects;
 
 /**
  * Expires the acknowledgements that are not renewed within their {@code valid_for}. An expiry cancels nothing. A timely
- * renewal only replaces a timer, so it logs no event, sends no message and changes no row of its round.
+ * renewal only replaces a timer, so it logs no event, sends no message and changes no row of its round. An expired
+ * acknowledgement keeps a timer until its home has a version that takes the report.
  */
 final class ValidityTimers {
     /** In a timer's key, it separates the round's id from the pledge's index. */
@@ -26,6 +27,9 @@ final class ValidityTimers {
 
     /** The cost of a timer, which may read its round from the store, in the unit of the work bound: one pledge. */
     private static final int TIMER_COST = 10;
+
+    /** How often an unreported expiry tests its home's version. A claimant renews as often, so it adds no load. */
+    private static final long REPORT_RETRY_MILLIS = 5_000;
 
     private final ActorTable<Participation> rounds;
     private final EscrowRecorder recorder;
@@ -46,7 +50,7 @@ final class ValidityTimers {
         if (round.getRules().has(Feature.WARNINGS)
                 && nowMillis < window.getEndMillis()
                 && request.getInstance().equals(pledge.getDetails().getInstance())) {
-            String key = round.getId() + INDEX_SEPARATOR + pledge.getIndex();
+            String key = getTimerKey(round.getId(), pledge.getIndex());
             long expiryMillis = Math.max(nowMillis + request.getValidForMillis(), window.getStartMillis());
             timers.removeTimer(key);
             if (request.getValidForMillis() != 0 && expiryMillis < window.getEndMillis()) {
@@ -60,7 +64,8 @@ final class ValidityTimers {
     }
 
     /** Fires the due timers until their cost reaches {@code workLimit}. */
-    void fireTimers(long nowMillis, long workLimit) {
+    void fireTimers(BlockContext block, long workLimit) {
+        long nowMillis = block.timeMillis();
         StoredTimers.Timer timer;
         for (long work = 0; work < workLimit && (timer = timers.pollDue(nowMillis)) != null; work += TIMER_COST) {
             String key = timer.roundId();
@@ -68,9 +73,14 @@ final class ValidityTimers {
             Participation round = Objects.requireNonNull(rounds.find(key.substring(0, separator)));
             OwnPledge pledge = round.getPledges().getPledge(Integer.parseInt(key.substring(separator + 1)));
             if (pledge.getEffectResponse() == EFFECT_RESPONSE_ACKNOWLEDGED) {
-                recordValidity(round, pledge, /* isExpired= */ true);
+                reportExpiry(round, pledge, block);
             }
         }
+    }
+
+    /** Returns whether the acknowledgement of the pledge at {@code index} can expire. It reads no row. */
+    boolean hasTimer(String roundId, int index) {
+        return timers.findTimer(getTimerKey(roundId, index)) != null;
     }
 
     long getNextTimerMillis() {
@@ -83,6 +93,24 @@ final class ValidityTimers {
 
     void captureChanges(List<RowSource> sources) {
         timers.captureChanges(sources);
+    }
+
+    private void reportExpiry(Participation round, OwnPledge pledge, BlockContext block) {
+        EscrowMessages messages = recorder.getMessages();
+        if (pledge.getDetails().getAcknowledgementExpired()) {
+            messages.sendValidityReport(round, pledge, block.rules());
+        } else {
+            recordValidity(round, pledge, /* isExpired= */ true);
+        }
+        long retryMillis = block.timeMillis() + REPORT_RETRY_MILLIS;
+        if (!messages.canReportValidity(round, block.rules())
+                && retryMillis < round.getWindow().getEndMillis()) {
+            timers.addTimer(new StoredTimers.Timer(retryMillis, getTimerKey(round.getId(), pledge.getIndex())));
+        }
+    }
+
+    private static String getTimerKey(String roundId, int index) {
+        return roundId + INDEX_SEPARATOR + index;
     }
 
     private void recordValidity(Participation round, OwnPledge pledge, boolean isExpired) {

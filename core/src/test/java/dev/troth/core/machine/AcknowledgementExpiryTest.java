@@ -24,7 +24,6 @@ import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -183,23 +182,32 @@ class AcknowledgementExpiryTest extends AcknowledgedRoundScenario {
         Promises.checkAll(scenario.federation);
     }
 
-    /** The owner reports only changes. Expected: a warning once the home has version 5. */
-    @Test
-    @Tag("known-issue")
-    void neverReportsAnExpiryThatPrecedesTheUpgradeOfTheHome() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAnExpiryThatPrecedesTheUpgradeOfTheHomeUnlessItIsRenewed(boolean isRenewed)
+            throws VerificationException {
         var scenario = new AcknowledgedRoundScenario(Rules.VERSION_4);
         scenario.finalizeAndAcknowledge(createRoundTerms(800));
-        scenario.federation.getOrganization("east").upgradeHeights.put(Rules.VERSION_5, 0L);
+        TestOrganization owner = scenario.federation.getOrganization("east");
+        owner.upgradeHeights.put(Rules.VERSION_5, 0L);
         scenario.federation.runUntil(WINDOW_START - CLAIM_LEAD_MILLIS);
         acknowledgeEffect(scenario, "a", VALIDITY_MILLIS);
-        scenario.federation.runFor(20_000);
+        scenario.federation.runFor(60_000);
+        if (isRenewed) {
+            acknowledgeEffect(scenario, "a", /* validForMillis= */ 0);
+        }
+        scenario.federation.storeCheckpoints();
 
         scenario.federation.getOrganization("home").upgradeHeights.put(Rules.VERSION_5, 0L);
-        scenario.federation.runFor(60_000);
+        scenario.federation.runFor(15_000);
 
-        assertThat(scenario.getPledge("east:p").getAcknowledgementExpired()).isTrue();
-        assertThat(scenario.listReasons("west")).isEmpty();
-        assertThat(scenario.getRound(ROUND_ID).getAssuredKw()).isEqualTo(800);
+        assertThat(scenario.listReasons("west")).hasSize(isRenewed ? 0 : 1);
+        assertThat(scenario.getRound(ROUND_ID).getAssuredKw() == 800).isEqualTo(isRenewed);
+        scenario.federation.runFor(60_000);
+        assertThat(owner.sent.get("home"))
+                .filteredOn(StreamMessage::hasValidityReport)
+                .hasSize(isRenewed ? 0 : 1);
+        Promises.checkAll(scenario.federation);
     }
 
     @Test

@@ -128,6 +128,28 @@ class LargeRowTest extends Scenario {
     }
 
     @Test
+    void throttlesNoRenewalOfAnAcknowledgementThatCanExpire() {
+        decideLargeRounds(/* acknowledgeWithinMillis= */ 0);
+        federation.runUntil(Requests.START + Requests.HOUR);
+        List<Command> renewals = createAcknowledgements(0, 64, 128, 192, 256, 320, 384, 448, 512).stream()
+                .map(command -> command.toBuilder()
+                        .setRespondToEffect(
+                                command.getRespondToEffect().toBuilder().setValidForMillis(15_000))
+                        .build())
+                .toList();
+        executeCheckpoint(createBatch(AGENT, renewals.subList(0, 5)));
+        executeCheckpoint(createBatch(AGENT, renewals.subList(5, 9)));
+        federation.runFor(10_000);
+
+        BlockOutput output = executeCheckpoint(createBatch(AGENT, renewals));
+        federation.runFor(10_000);
+
+        assertThat(getPledge("home:p512").getAcknowledgementExpired()).isFalse();
+        assertThat(output.results().getFirst())
+                .allMatch(result -> getRefusal(result).getMessage().isEmpty());
+    }
+
+    @Test
     void solvesTheStoredConditionsAfterADecline() {
         settleRound(PLEDGE_COUNT, NODE_COUNT);
         federation.storeCheckpoints();
