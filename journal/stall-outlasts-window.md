@@ -60,6 +60,19 @@ A synced record before each signature only makes that record W. It would decide 
 A model that reviewed this argument added the protocols that await another organization's reply between W and the read. For those, run B is the one that loses the last reply, with the same result. Their effects would also depend on that link.
 Only the agent can tell the runs apart, which is what its acknowledgement, the warning and `acknowledge_within` use.
 
+### A notice from the home does not help
+
+A later model tested the argument against rules at the home, which it had covered only by "no other organization has heard from them". It holds, because the home's input is the same in both runs.
+
+| The home sends the notice at the window's end, if | In run A |
+| --- | --- |
+| The effect has no acknowledgement | Acknowledging is optional, and an outage can lose it. `declinesNothingIfAnOutageFollowsTheCertificate` has an agent that read its effect and sent none, so the notice would be false there |
+| The owner has sent no `Applied` either | `Applied` leaves only after the certificate, as the agent's read does, and the power loss can fall between them |
+| The restarted owner cannot prove a timely certificate | That is true in both runs, as their disks are equal |
+
+Such a notice would also come too late to stop a plant. It could only change the record, to say that the dependents' condition was false and that `remaining_kw` was lower, where it may have been delivered in full.
+The record already says what is known: the effect is not assured, and its dependents were warned before the start. A round that prefers a false decline to a missed one sets `acknowledge_within`.
+
 ## Exact rules of version 4
 
 An effect that is issued after its window began is marked `late`. One that is due after its window has ended is logged as
