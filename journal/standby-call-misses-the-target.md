@@ -57,7 +57,7 @@ The first reaches 850 kW only if the hydro plant has no notice by then. That lea
 
 | Choice | Result if the owner stays down |
 | --- | --- |
-| The notice waits until 10 minutes before the start | The hydro plant learns of its cancellation 49 minutes after the decline, or a day later for a round of the next day. `remaining_kw` stays at 800 kW meanwhile (argued) |
+| The notice waits until 10 minutes before the start | Built, and reverted: the first test reached 850 kW, and the second failed. The hydro plant would learn of its cancellation 49 minutes after the decline, or a day later in a round for the next day, and `remaining_kw` would be stale as long |
 | Only the effects that the answer could restore wait | The same for those plants, which are the ones that the notice is for (argued) |
 | The home calls the overdue owner when the wait ends | Its 450 kW count toward `max_kw` permanently, so the running standby cannot be called. The hydro plant gets no notice, and runs with a false condition (argued) |
 | A call reinstates a notified effect | Agents of every release treat the notice as final, and have released the plant (argued) |
