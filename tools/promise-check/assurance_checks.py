@@ -122,7 +122,7 @@ def iterate_views(history: History) -> Iterator[tuple[dict, str, dict]]:
         yield entry, entry["round"], entry["response"]
     for entry in history.get_successes("read_round_page"):
         yield from ((entry, each["id"], each) for each in entry["response"]["rounds"])
-    for entry in history.get_successes("follow_feed", "read_feed"):
+    for entry in history.get_successes("follow_feed", "read_feed", "filter_feed"):
         yield from ((entry, each["round_id"], each) for each in entry["response"].get("warnings", []))
 
 

@@ -63,7 +63,9 @@ def get_progress(entry):
     """Ranks the state that a response shows. No round or pledge ever returns to a lower rank."""
     view = entry["response"]
     if entry["status"] == 404:
-        return 0
+        # A request that awaited a retired home gets 404, whose message has the pledge's final disposition.
+        is_abandoned = view.get("message", "").startswith("the round's home was retired before its answer arrived")
+        return 3 + 4 if is_abandoned else 0
     status_rank = {"OPEN": 1, "CLOSING": 2, "FINALIZED": 3, "ABORTED": 3, "PENDING": 1, "ACCEPTED": 2}.get(
         view["status"], 3
     )
@@ -84,7 +86,8 @@ def check_durability(history):
                 yield (
                     f"{key}: {later['operation']} at {later['replica']} returned HTTP {later['status']} "
                     f"{later['response'].get('status')} at {later['received_at']:.3f}, after {earlier['operation']} at "
-                    f"{earlier['replica']} had returned {earlier['response']['status']} at {earlier['received_at']:.3f}"
+                    f"{earlier['replica']} had returned {earlier['response'].get('status', earlier['status'])} "
+                    f"at {earlier['received_at']:.3f}"
                 )
 
 

@@ -46,25 +46,39 @@ class MachineFaults:
         self.table_indexes = itertools.count()
 
     def inject_until(self, end_time: float, gap_seconds: float) -> None:
-        """`gap_seconds` is the mean time between two faults of one organization's replicas."""
+        """`gap_seconds` is the mean time between two faults of one organization's replicas.
+
+        A kind that has not occurred by `end_time` is injected then, without a gap.
+        """
         organization_ids = list(self.federation.groups)
-        kinds = REPLICA_FAULTS + ORGANIZATION_FAULTS
-        loops = [(each, partial(self.inject_group_fault, each), kinds, gap_seconds) for each in organization_ids]
+        order_generator = random.Random(self.seed)
+        group_kinds, link_kinds = (
+            order_generator.sample(each, len(each)) for each in (REPLICA_FAULTS + ORGANIZATION_FAULTS, LINK_FAULTS)
+        )
+        # The organizations start at evenly spaced offsets, so that their first faults cover every kind.
+        loops = []
+        for index, organization_id in enumerate(organization_ids):
+            offset = index * len(group_kinds) // len(organization_ids)
+            kinds = group_kinds[offset:] + group_kinds[:offset]
+            loops.append((organization_id, partial(self.inject_group_fault, organization_id), kinds, gap_seconds))
         loops += [
             (f"{each}:clock", partial(self.inject_clock_fault, each), ["wrong_clock"], 2 * gap_seconds)
             for each in organization_ids
         ]
-        loops.append(("links", self.inject_link_fault, LINK_FAULTS, gap_seconds))
+        loops.append(("links", self.inject_link_fault, link_kinds, gap_seconds))
         power_loss_time = end_time - 0.3 * (end_time - time.time())
 
         def repeat_faults(name: str, inject: Callable, kinds: list[str], mean_gap_seconds: float) -> None:
             generator = random.Random(f"{self.seed}:{name}")
-            for kind in itertools.cycle(generator.sample(kinds, len(kinds))):
+            for kind in itertools.cycle(kinds):
                 due_at = time.time() + mean_gap_seconds * generator.uniform(0.5, 1.5)
                 if due_at > end_time:
-                    return
+                    break
                 sleep_until(due_at)
                 inject(kind, generator)
+            for kind in kinds:
+                if kind not in self.injected_kinds:
+                    inject(kind, generator)
 
         with ThreadPoolExecutor(len(loops)) as executor:
             results = executor.map(lambda loop: repeat_faults(*loop), loops)

@@ -30,7 +30,9 @@ RECOVERY_SECONDS = 15
 # The benchmark's checker expects no other writer, so its load outlasts the recorders' last windows and final reads.
 BENCHMARK_TAIL_SECONDS = 110
 RETIREMENT_SECONDS = 70
-LOG_MESSAGES = ["Downloading the live state", "Copied and verified the state's history", "Offloaded a segment"]
+RULES_VERSION = 5
+TRANSFER_MESSAGES = ["Downloading the live state", "Copied and verified the state's history"]
+OFFLOAD_MESSAGE = "Offloaded a segment"
 
 
 class Scenario:
@@ -103,8 +105,10 @@ class Scenario:
         self.wait_for_programs("benchmark")
         self.retire_last_organization()
         self.wait_for_programs("check-history", "check-dispatch", "check-retirement")
-        counts = {each: self.federation.count_log_lines(each) for each in LOG_MESSAGES}
-        missing_kinds = self.faults.list_missing_kinds() + ([] if counts[LOG_MESSAGES[1]] else ["state_transfer"])
+        # Only the upgrade configures history stores.
+        messages = [*TRANSFER_MESSAGES, OFFLOAD_MESSAGE] if options.old_troth else TRANSFER_MESSAGES
+        counts = {each: self.federation.count_log_lines(each) for each in messages}
+        missing_kinds = self.faults.list_missing_kinds() + [each for each in messages if not counts[each]]
         self.report_step(f"log lines: {counts}; not covered: {missing_kinds}")
         return not missing_kinds and not any(each.returncode for each in self.programs.values())
 
@@ -136,8 +140,8 @@ class Scenario:
                     machine.update_config(history_storage={"local_retention": "PT1S", "stores": stores})
                     machine.start_replica()
                     self.federation.wait_until_ready(group)
-        wait_until(lambda: group[0].fetch_status().get("rules_version", 1) >= 4, f"{organization_id} has version 4")
-        self.report_step(f"{organization_id} has activated rules version 4")
+        wait_until(lambda: group[0].fetch_status().get("rules_version") == RULES_VERSION, f"{organization_id} upgrades")
+        self.report_step(f"{organization_id} has activated rules version {RULES_VERSION}")
 
     def retire_last_organization(self) -> None:
         """It keeps running, so that its clients record what it decided. One member is cut off from it 6 s earlier."""
@@ -176,7 +180,7 @@ def parse_options() -> argparse.Namespace:
 
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--troth", type=parse_path, required=True, help="the launcher of a built release")
-    parser.add_argument("--old-troth", type=parse_path, help="that of release 0.3.0; without it, nothing is upgraded")
+    parser.add_argument("--old-troth", type=parse_path, help="that of release 0.4.0; without it, nothing is upgraded")
     parser.add_argument("--output", type=parse_path, required=True, help="a new directory")
     parser.add_argument("--replicas", type=parse_sizes, default="3,5,3,3", help="of 3 or more organizations")
     parser.add_argument("--base-port", type=int, default=7400, help="in private network namespaces")

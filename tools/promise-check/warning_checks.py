@@ -58,6 +58,14 @@ def find_risk(log: RoundLog, pledge_id: str, time: float, cut_off_ids: set[str])
     return "the target" if get_total_kw(holding) < log.terms["target_kw"] else None
 
 
+def list_awaited_standby_owners(log: RoundLog, time: float) -> set[str]:
+    """A notice waits for the owners of standby, and no warning replaces it before the round's warning timeout."""
+    decided_time = log.states[0].time
+    if time >= decided_time + log.get_warning_timeout_seconds(decided_time):
+        return set()
+    return {get_organization_id(each) for each in log.get_state(time).standby}
+
+
 def check_warnings(history: DispatchHistory) -> Iterator[str]:
     """An agent whose effect or target is at risk, or whose home is cut off, reads a warning or a notice in time."""
     for log in (each for each in history.logs.values() if is_from_version_4(each.outcome)):
@@ -82,7 +90,8 @@ def check_warnings(history: DispatchHistory) -> Iterator[str]:
                 unwarned_pages = [*unwarned_pages, page] if risk else []
                 if (seconds := compute_served_seconds(unwarned_pages)) > DELIVERY_SECONDS:
                     first_time = unwarned_pages[0]["sent_at"]
-                    has_fault = history.list_faults({owner_id, log.home_id}, first_time, page["sent_at"])
+                    awaited_ids = {owner_id, log.home_id} | list_awaited_standby_owners(log, first_time)
+                    has_fault = history.list_faults(awaited_ids, first_time, page["sent_at"])
                     if not has_fault or seconds > DELIVERY_SECONDS + DETECTION_SECONDS:
                         yield f"{pledge_id} had no warning about {risk} for {seconds:.1f} s from {first_time:.3f}"
                         break
