@@ -49,6 +49,12 @@ end:
         phase[round] = GRACE_ELAPSED;
         requestEvaluation(round)
     }
+    /* Unlike the timeouts, the cutoff of an expiring round always comes. */
+    :: d_step {
+        phase[round] == ATTEMPT && HAS(expiringRounds & ~pastCutoffRounds, round) && BUG != NO_CUTOFF ->
+        pastCutoffRounds = pastCutoffRounds | BIT(round);
+        requestEvaluation(round)
+    }
     /* Yields: the prediction is arbitrary, and a yield ends at any moment. A round yields once. */
     :: d_step { phase[round] == ATTEMPT && HAS(yieldingRounds & ~yieldedRounds, round) -> yieldClaim(round, 0) }
     :: d_step { phase[round] == ATTEMPT && HAS(yieldingRounds & ~yieldedRounds, round) -> yieldClaim(round, ORGANIZATION_COUNT - 1) }

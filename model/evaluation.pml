@@ -2,8 +2,8 @@
 
 hidden byte candidate, selected, limitClaim, isFitting, possible, reachable, intent, isReady, isContended;
 
-/* Rules version 4 had intents. They remain for two planted bugs. */
-#define USES_INTENTS (BUG == INTENT_EXCLUDES_RIVAL || BUG == REQUEST_RESETS_EXPECTED)
+/* A round waits for the kW that a rival intends to commit, until the cutoff. */
+#define AWAITED_KW(round) (HAS(pastCutoffRounds, round) || BUG == INTENT_EXCLUDES_RIVAL -> CURRENT.expectedKw : CURRENT.attainableKw)
 
 /* Sets `selected` to a maximal witness within limitKw, an expression of limitClaim, or to 0. A superset has a larger mask. */
 inline selectPledges(round, limitKw, carrying) {
@@ -23,6 +23,7 @@ inline selectPledges(round, limitKw, carrying) {
 
 inline decideRound(round, members) {
     phase[round] = (members == 0 -> ABORTED : FINALIZED);
+    pastCutoffRounds = pastCutoffRounds & ~BIT(round);
     committed = committed | members;
     FOR_CLAIMS(homeClaim, round) {
         homeSet = members & claimPledges[homeClaim];
@@ -63,7 +64,7 @@ inline continueAttempt(round) {
     isReady = selected != 0;
     isContended = false;
     FOR_CLAIMS(homeClaim, round) {
-        isReady = isReady && (CURRENT.grantedKw >= MIN((USES_INTENTS -> CURRENT.expectedKw : CURRENT.attainableKw), SHARED_KW(homeClaim, possible)) ||
+        isReady = isReady && (CURRENT.grantedKw >= MIN(AWAITED_KW(round), SHARED_KW(homeClaim, possible)) ||
             (phase[round] == GRACE_ELAPSED && BUG != WAITS_AFTER_GRACE));
         isContended = isContended || (CURRENT.isWaiting && CURRENT.unansweredCount == 0) || CURRENT.intendedKw > 0;
         intent = (CURRENT.keepKw < CURRENT.grantedKw -> 0 : intent)
@@ -72,7 +73,7 @@ inline continueAttempt(round) {
     selectPledges(round, claims[limitClaim].grantedKw, reachable);
     if
     :: isReady && selected != 0 -> checkSelection(round, selected); checkExclusions(round, possible); decideRound(round, selected)
-    :: else -> intent = (isContended && USES_INTENTS -> intent : 0); requestGrants(round, possible, intent); probeStaleOwners(round)
+    :: else -> intent = (isContended -> intent : 0); requestGrants(round, possible, intent); probeStaleOwners(round)
     fi
 }
 

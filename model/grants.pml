@@ -28,10 +28,11 @@ inline computeOtherKw(level) {
     :: level == BESIDE_NOTHING ->
         otherKw = (BUG == GRANT_LOWERS_ATTAINABLE -> GRANTED_KW(otherClaim) : 0)
     :: level == BESIDE_INTENTS ->
-        otherKw = grants[otherClaim].intendedKw
+        otherKw = (otherRound < passRound || HAS(expiringRounds, passRound) || BUG == INTENT_PREVENTS_RECALL ->
+            grants[otherClaim].intendedKw : 0)
     :: level == BESIDE_EARLIER_SHARES ->
         otherKw = (grants[otherClaim].isRecallOverdue -> GRANTED_KW(otherClaim) :
-            (otherRound < passRound -> shareKw[otherClaim] : grants[otherClaim].intendedKw))
+            (otherRound < passRound -> shareKw[otherClaim] : 0))
     :: level == BESIDE_GRANTS ->
         otherKw = (BUG == RECALLED_KW_GRANTED -> MIN(GRANTED_KW(otherClaim), shareKw[otherClaim]) : GRANTED_KW(otherClaim))
     fi;

@@ -52,6 +52,7 @@ inline checkSelection(round, members) {
 inline checkExclusions(round, needed) {
     FOR_CLAIMS(checkedClaim, round) {
         CHECK(JUSTIFIED_EXCLUSION, phase[round] == GRACE_ELAPSED ||
+            (HAS(pastCutoffRounds, round) && claims[checkedClaim].expectedKw <= claims[checkedClaim].grantedKw) ||
             SHARED_KW(checkedClaim, needed) <= claims[checkedClaim].grantedKw || minFreeKw[checkedClaim] <= claims[checkedClaim].grantedKw)
     }
     skip

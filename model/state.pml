@@ -11,6 +11,8 @@ hidden byte capacityKw[ORGANIZATION_COUNT], targetKw[ROUND_COUNT], window[ROUND_
 hidden byte kw[PLEDGE_COUNT], required[PLEDGE_COUNT], claimPledges[CLAIM_COUNT], roundPledges[ROUND_COUNT];
 hidden byte sharedPledges, declinable, withdrawable, cancellableRounds, earlyRounds, yieldingRounds, minFinalizedCount;
 hidden byte lockedOrganizations, maxTimeoutCount, maxStaleCount, retirableClaims, isLockRoundLast;
+/* The rounds that could expire before a request times out. They count the intents of later rounds too. */
+hidden byte expiringRounds;
 
 /* By set of pledges: its kW, and its largest subset whose conditions hold. */
 hidden byte sumKw[SET_COUNT], solved[SET_COUNT];
@@ -44,7 +46,7 @@ typedef HomeClaim {
 };
 HomeClaim claims[CLAIM_COUNT];
 byte phase[ROUND_COUNT];
-byte dueRounds, earlyRequestedRounds, yieldedRounds, homeActive, committed, deferred, applied, homeLost, fresh, probed, overdue;
+byte dueRounds, earlyRequestedRounds, yieldedRounds, pastCutoffRounds, homeActive, committed, deferred, applied, homeLost, fresh, probed, overdue;
 
 /* The owners. `report` is the last one, and has the grant. A timeout lowers requestedKw. */
 typedef Grant {
