@@ -99,7 +99,7 @@ one resource, with schedules, energy budgets, firm holds, replacements, withdraw
 
 ## Exact rules of version 4
 
-Version 5 has [no intents](pledge-taken-by-an-intent.md), and [one order for locks and grants](locks-preceded-grants.md).
+Version 5 has [advisory intents](pledge-taken-by-an-intent.md), and [one order for locks and grants](locks-preceded-grants.md).
 
 - A claim is `waiting` while its grant is below its request, for at most `timeout_millis`. After that it blocks and recalls nothing. A claim that does not
   wait reports as `expected_kw` the share that a new request would get, so a parked round keeps its priority.

@@ -46,7 +46,6 @@ deadlock, because the earlier round recalls the later one's grant. The history c
 Two cases of `ClosingTest`, on expiry and on parking, run under version 5 again.
 
 **Cost.** As in version 4, a round expires if its `decide_by` precedes the end of grace and a rival that states no intent holds a grant that it awaits. That now includes an unreachable
-later round with an intent, which version 4 did not await. If B is cancelled after C has parked, D can have taken r3. The Spin model's version 5 has no intents, so it does not cover that parking.
+later round with an intent, which version 4 did not await. If B is cancelled after C has parked, D can have taken r3.
 
-`IntentKnownIssueTest` has expected failures for the parking, for the unreachable later round, and for a `decide_by` within the 250 ms for which an owner awaits an earlier round's request.
-The last two rounds do not expire under version 4.
+`IntentKnownIssueTest` has an expected failure for the parking. The unreachable later round [no longer causes an expiry](expiry-by-a-wait-for-priority.md).

@@ -25,7 +25,7 @@ import java.util.function.ToLongFunction;
 final class ClosingModel {
     private static final long MAX_LEAD_MILLIS = 1_000;
     static final long MIN_AGE_LIMIT_MILLIS = 100;
-    private static final long MAX_CUTOFF_MARGIN_MILLIS = 2_000;
+    static final long MAX_CUTOFF_MARGIN_MILLIS = 2_000;
 
     /** Only a decision says whether its search was limited. The search of a round of this size never is. */
     private static final int MAX_COMPLETE_SEARCH_PLEDGE_COUNT = 10;

@@ -245,9 +245,7 @@ final class EscrowModel {
             claim(event.getPledgeName(), pledge, Math.max(0, pledge.kw - replacedKw));
         } else if (round != null && round.version.includesVersion4()) {
             pledge.claim = pledge.resource.claims.computeIfAbsent(
-                    pledge.roundId,
-                    roundId ->
-                            new LocalClaim(roundId, pledge.resource, pledge.window, round.terms.getDeadlineMillis()));
+                    pledge.roundId, roundId -> new LocalClaim(roundId, pledge.resource, pledge.window, round.terms));
             pledge.claim.pledges.add(pledge);
         }
     }

@@ -45,6 +45,7 @@ final class GrantModel {
         claim.setAmounts(request.getKeepKw(), Math.max(0, claim.declinedKw - event.getConsumedKw()));
         addConsumedKw(claim, event.getConsumedKw());
         claim.request = request;
+        claim.requestTimeoutAtMillis = event.getUntilMillis();
         claim.demandedKw = request.getRequestedKw();
         claim.resource.grants.add(claim);
     }
@@ -64,7 +65,10 @@ final class GrantModel {
         }
         claim.setAmounts(report.getGrantedKw(), claim.declinedKw);
         claim.demandedKw = report.getWaiting() ? claim.demandedKw : claim.grantedKw;
-        checkEstimates(claim, report, /* honoursIntents= */ !block.getVersion().includesVersion5());
+        checkEstimates(
+                claim,
+                report,
+                /* honoursIntents= */ !block.getVersion().includesVersion5() || claim.mayExpireAfterTimeout());
     }
 
     void applyRestored(LocalClaim claim, long kw) {

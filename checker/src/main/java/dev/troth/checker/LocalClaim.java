@@ -4,6 +4,7 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 
 import dev.troth.proto.GrantRequest;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +16,11 @@ final class LocalClaim {
     final ResourceModel resource;
     final Window window;
     private final long deadlineMillis;
+    private final long limitMillis;
     final List<LocalPledge> pledges = new ArrayList<>(1);
 
     GrantRequest request = GrantRequest.getDefaultInstance();
+    long requestTimeoutAtMillis;
     long grantedKw;
 
     /** The grant, or the request while that is unanswered or waiting. */
@@ -32,11 +35,19 @@ final class LocalClaim {
     /** What the outcome may still commit of the grant that it ended. */
     long committableKw;
 
-    LocalClaim(String roundId, ResourceModel resource, Window window, long deadlineMillis) {
+    LocalClaim(String roundId, ResourceModel resource, Window window, RoundTerms terms) {
         this.roundId = roundId;
         this.resource = resource;
         this.window = window;
-        this.deadlineMillis = deadlineMillis;
+        deadlineMillis = terms.getDeadlineMillis();
+        limitMillis = Math.min(
+                window.getEndMillis() - RoundModel.MAX_DELIVERY_MARGIN_MILLIS,
+                terms.getDecideByMillis() == 0 ? Long.MAX_VALUE : terms.getDecideByMillis());
+    }
+
+    /** Returns whether the round could expire if it waited until the request's timeout. */
+    boolean mayExpireAfterTimeout() {
+        return requestTimeoutAtMillis + ClosingModel.MAX_CUTOFF_MARGIN_MILLIS > limitMillis;
     }
 
     boolean precedes(LocalClaim other) {

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows one round's log at its home, and checks each event against those before it. */
 final class RoundModel {
 
-    private static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
+    static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
     private static final long ACTIVATION_MARGIN_MILLIS = 1_500;
     private static final long MAX_WAIT_MARGIN_MILLIS = 2_000;
 

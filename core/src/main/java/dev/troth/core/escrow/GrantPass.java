@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each step enters hypothetical amounts into the resource's {@link Capacity}, so that windows and energy budgets count
  * as they do everywhere else. All are removed before the first report.
+ *
+ * <p>Version 5 adds two waits that keep the order of priority: for an earlier round's first request, and for the recall of a
+ * later round's intended kW. Neither applies if it could last until a waiting round expires.
  */
 final class GrantPass {
     /** Finding the smallest pledge of a claim reads all of its pledges, but only after that one has ended. */
@@ -208,14 +211,22 @@ final class GrantPass {
 
     private void computeEstimates() {
         computeFreeAmounts(claim -> claim.declinedKw, (claim, kw) -> claim.attainableKw = kw);
-        if (honoursIntents) {
-            computeFreeAmounts(claim -> claim.intendedKw, (claim, kw) -> claim.expectedKw = kw);
-        } else {
+        if (!honoursIntents) {
             computeExpectedByPriority();
+        }
+        if (claims.stream().anyMatch(this::countsLaterIntents)) {
+            computeFreeAmounts(
+                    claim -> claim.intendedKw,
+                    (claim, kw) -> claim.expectedKw = countsLaterIntents(claim) ? kw : claim.expectedKw);
         }
     }
 
-    /** Only later claims count an intent, so it prevents no recall. A round that needs those kW parks and releases its grants. */
+    /** If the later round's home is unreachable, a recall of its intended kW lasts until the request's timeout. */
+    private boolean countsLaterIntents(Claim claim) {
+        return honoursIntents || claim.grant.getUntilMillis() > claim.grant.round.getLatestWaitEndMillis();
+    }
+
+    /** Counts only the earlier claims' intents. A round that needs those kW parks and releases its grants. */
     private void computeExpectedByPriority() {
         claims.forEach(claim -> addTakenKw(claim, claim.declinedKw));
         for (Claim claim : claims) {
@@ -288,15 +299,24 @@ final class GrantPass {
         return hasRisen;
     }
 
-    /** A later round that got these kW could decide before the recall reaches its home. */
+    /**
+     * A later round that got these kW could decide before the recall reaches its home. The earlier round can hold them for all
+     * of its grace, so it is omitted if some waiting claim cannot outlast that.
+     */
     private List<Demand> listUnrequestedDemands() {
         if (unrequestedDemands == null) {
             Holdings holdings = resource.getHoldings();
             Collection<SharedClaim> all = awaitsRequests ? holdings.getClaims().listAll() : List.of();
             scanVisitCount = all.size() / UNREQUESTED_CLAIMS_PER_VISIT;
+            long latestWaitEndMillis = claims.stream()
+                    .filter(Claim::isWaiting)
+                    .mapToLong(claim -> claim.grant.round.getLatestWaitEndMillis())
+                    .min()
+                    .orElse(Long.MAX_VALUE);
             unrequestedDemands = all.stream()
                     .filter(claim -> nowMillis >= claim.round.getDeadlineMillis() - MAX_LEAD_MILLIS
                             && nowMillis < claim.round.getDeadlineMillis() + REQUEST_WAIT_MILLIS
+                            && claim.round.getDeadlineMillis() + claim.round.getGraceMillis() <= latestWaitEndMillis
                             && holdings.getGrants().find(claim.round) == null)
                     .sorted(Comparator.comparing(claim -> claim.round, RoundPledges.PRIORITY))
                     .map(claim -> new Demand(claim.round, claim.round.getWindow(), claim.sharedKw - claim.lockedKw))

@@ -5,7 +5,9 @@ import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePages;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.validation.Limits;
 import dev.troth.proto.ParticipationRow;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -26,7 +28,11 @@ final class RoundPledges extends PledgePages {
 
     private static final Comparator<Grant> BY_RESOURCE = Comparator.comparingInt(grant -> grant.resource.getNumber());
 
+    /** The time that a round needs after a wait, for a report and a probe. */
+    private static final long DECISION_MARGIN_MILLIS = 2_000;
+
     private final IntFunction<String> resourceIds;
+    private final RoundTerms terms;
     private final Window window;
     private final long deadlineMillis;
 
@@ -58,11 +64,22 @@ final class RoundPledges extends PledgePages {
         super(row, store);
         this.resourceIds = resourceIds;
         this.window = window;
+        terms = row.getTerms();
         deadlineMillis = row.getTerms().getDeadlineMillis();
         closing = row.getClosing();
         acceptedCount = row.getAcceptedCount();
         pledgedKw = row.getPledgedKw();
         answeredCount = row.getOfferedCount();
+    }
+
+    long getGraceMillis() {
+        return terms.getGraceMillis();
+    }
+
+    /** Returns the time after which a wait for a grant may leave the round too little time to finalize. */
+    long getLatestWaitEndMillis() {
+        long decideByMillis = terms.getDecideByMillis() == 0 ? Long.MAX_VALUE : terms.getDecideByMillis();
+        return Math.min(decideByMillis, window.getEndMillis() - Limits.DELIVERY_MARGIN_MILLIS) - DECISION_MARGIN_MILLIS;
     }
 
     /** Reads every pledge of a round that was stored as live. */

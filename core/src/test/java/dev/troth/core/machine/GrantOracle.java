@@ -192,8 +192,21 @@ final class GrantOracle {
     }
 
     private boolean isRequestAwaited(PledgeModel pledge, long timeMillis) {
-        long elapsedMillis = timeMillis - termsByRound.get(pledge.roundId).getDeadlineMillis();
-        return isVersion5 && !liveByRound.containsKey(pledge.roundId) && elapsedMillis >= -1_000 && elapsedMillis < 250;
+        RoundTerms terms = termsByRound.get(pledge.roundId);
+        long elapsedMillis = timeMillis - terms.getDeadlineMillis();
+        long graceEndMillis = terms.getDeadlineMillis() + terms.getGraceMillis();
+        return isVersion5
+                && !liveByRound.containsKey(pledge.roundId)
+                && elapsedMillis >= -1_000
+                && elapsedMillis < 250
+                && liveByRound.values().stream()
+                        .noneMatch(grant -> grant.isWaiting && mayExpireAfter(grant, graceEndMillis));
+    }
+
+    private static boolean mayExpireAfter(GrantModel grant, long waitEndMillis) {
+        long decisionMillis = waitEndMillis + 2_000;
+        return decisionMillis > grant.terms.getWindow().getEndMillis() - ClosingOracle.DELIVERY_MARGIN_MILLIS
+                || (grant.terms.getDecideByMillis() != 0 && decisionMillis > grant.terms.getDecideByMillis());
     }
 
     private boolean competesWith(GrantModel grant, Load load) {
@@ -236,7 +249,9 @@ final class GrantOracle {
                 getFreeKw(
                         grant,
                         PledgeModel::getTakenKw,
-                        other -> precedes(other.roundId, grant) ? other.request.getIntendedKw() : 0));
+                        other -> precedes(other.roundId, grant) || mayExpireAfter(grant, grant.untilMillis)
+                                ? other.request.getIntendedKw()
+                                : 0));
     }
 
     private long normalizeKw(GrantModel grant, long kw) {

@@ -14,14 +14,18 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.ledger.VerificationException;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Condition;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which round gets a contended resource, and what the others are told. */
 class GrantPriorityTest extends Scenario {
@@ -211,6 +215,68 @@ class GrantPriorityTest extends Scenario {
         federation.runUntil(DEADLINE + 500);
 
         assertThat(getRound(roundIds.getLast()).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void awaitsNoRequestOfAnUnreachableHomeIfALaterRoundCouldExpire() {
+        putResources(10, BATTERY);
+        openRound("home:earlier", createRoundTerms(10));
+        openRound("north:later", createRoundTerms(10).setDecideByMillis(DEADLINE + 200));
+        submitAccepted("home:earlier", "earlier", createShared(BATTERY, 10));
+        submitAccepted("north:later", "later", createShared(BATTERY, 10));
+        federation.pause("home", DEADLINE + 60_000);
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getRound("north:later").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+    }
+
+    @Test
+    void finalizesWithoutTheIntendedGrantOfAnUnreachableLaterRoundBeforeDecideBy() throws VerificationException {
+        putResources(10, BATTERY, "east:plant", "east:pump", "west:factory");
+        openRound("home:earlier", createRoundTerms(10).setDecideByMillis(DEADLINE + 2_500));
+        openRound("north:later", createRoundTerms(10));
+        submitAccepted("home:earlier", "plant", createFirm("east:plant", 10));
+        submitAccepted("home:earlier", "earlier", createShared(BATTERY, 10));
+        submitAccepted("north:later", "later-battery", createShared(BATTERY, 10));
+        submitAccepted("north:later", "later-pump", createShared("east:pump", 10));
+        openRound("east:stalled", createRoundTerms(20));
+        submitAccepted("east:stalled", "factory", createFirm("west:factory", 10));
+        submitAccepted("east:stalled", "stalled", createShared("east:pump", 10));
+        federation.pause("west", DEADLINE + 60_000);
+        federation.pause("home", DEADLINE + 700);
+        federation.runUntil(DEADLINE + 600);
+        assertThat(hasRoundEvent(
+                        "north:later",
+                        event -> event.getGrantsRequested().getRequestsList().stream()
+                                .anyMatch(request -> request.getIntendedKw() == 10)))
+                .isTrue();
+
+        federation.pause("north", DEADLINE + 60_000);
+        federation.runUntil(DEADLINE + 3_000);
+
+        assertThat(getRound("home:earlier").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getPledge("east:earlier").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
+        federation.runUntil(DEADLINE + 80_000);
+        Promises.checkAll(federation);
+    }
+
+    /** The earlier round would hold the battery for all of its grace, while it waits for the factory. */
+    @ParameterizedTest
+    @CsvSource({"4900, ROUND_STATUS_FINALIZED", "5000, ROUND_STATUS_ABORTED"})
+    void awaitsAnEarlierRequestOnlyIfTheLaterRoundCanOutlastItsGrace(long decideByMillis, RoundStatus expectedStatus) {
+        putResources(10, BATTERY, "west:factory");
+        openRound("home:earlier", createRoundTerms(20));
+        openRound("north:later", createRoundTerms(10).setDecideByMillis(DEADLINE + decideByMillis));
+        submitAccepted("home:earlier", "factory", createFirm("west:factory", 10));
+        submitAccepted("home:earlier", "earlier", createShared(BATTERY, 10));
+        submitAccepted("north:later", "later", createShared(BATTERY, 10));
+        federation.pause("home", DEADLINE + 100);
+        federation.pause("west", DEADLINE + 2_000);
+
+        federation.runUntil(DEADLINE + 4_000);
+
+        assertThat(getRound("north:later").getStatus()).isEqualTo(expectedStatus);
     }
 
     private List<String> cancelThirdRoundOfChain(RoundTerms.Builder terms) {

@@ -6,7 +6,6 @@ import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
-import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures: each test passes while a round that could finalize aborts because of an undecided rival. */
+/** Expected failures: each test passes while a later round gets the capacity that an earlier one needs. */
 @Tag("known-issue")
 class IntentKnownIssueTest extends Scenario {
     /** Round c precedes round d and no round commits r2, so c should finalize and d should abort. */
@@ -42,46 +41,19 @@ class IntentKnownIssueTest extends Scenario {
         assertThat(getRound("home:d").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
-    /** No other round holds the battery, so the later round should finalize. */
+    /** The earlier round should have the battery. The owner does not await its request, because the later round could expire. */
     @Test
-    void expiresARoundWhileTheOwnerAwaitsTheRequestOfAnUnreachableHome() {
+    void finalizesALaterRoundWithAShortDecideByWhoseRequestArrivesFirst() {
         putResources(10, "east:battery");
         openRound("home:earlier", createRoundTerms(10));
-        openRound("north:later", createRoundTerms(10).setDecideByMillis(DEADLINE + 200));
+        openRound("north:later", createRoundTerms(10).setDecideByMillis(DEADLINE + 2_000));
         submitAccepted("home:earlier", "earlier", createShared("east:battery", 10));
         submitAccepted("north:later", "later", createShared("east:battery", 10));
-        federation.pause("home", DEADLINE + 60_000);
+        federation.pause("home", DEADLINE + 100);
 
         federation.runUntil(DEADLINE + 1_000);
 
-        assertThat(getRound("north:later").getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
-    }
-
-    /** The firm pledge meets the target, so the earlier round should finalize without the battery. */
-    @Test
-    void expiresARoundThatAwaitsTheIntendedGrantOfAnUnreachableLaterRound() {
-        putResources(10, "east:battery", "east:plant", "east:pump", "west:factory");
-        openRound("home:earlier", createRoundTerms(10).setDecideByMillis(DEADLINE + 2_500));
-        openRound("north:later", createRoundTerms(10));
-        submitAccepted("home:earlier", "plant", createFirm("east:plant", 10));
-        submitAccepted("home:earlier", "earlier", createShared("east:battery", 10));
-        submitAccepted("north:later", "later-battery", createShared("east:battery", 10));
-        submitAccepted("north:later", "later-pump", createShared("east:pump", 10));
-        openRound("east:stalled", createRoundTerms(20));
-        submitAccepted("east:stalled", "factory", createFirm("west:factory", 10));
-        submitAccepted("east:stalled", "stalled", createShared("east:pump", 10));
-        federation.pause("west", DEADLINE + 60_000);
-        federation.pause("home", DEADLINE + 700);
-        federation.runUntil(DEADLINE + 600);
-        assertThat(hasRoundEvent(
-                        "north:later",
-                        event -> event.getGrantsRequested().getRequestsList().stream()
-                                .anyMatch(request -> request.getIntendedKw() == 10)))
-                .isTrue();
-
-        federation.pause("north", DEADLINE + 60_000);
-        federation.runUntil(DEADLINE + 3_000);
-
-        assertThat(getRound("home:earlier").getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
+        assertThat(getRound("home:earlier").getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
+        assertThat(getRound("north:later").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 }
