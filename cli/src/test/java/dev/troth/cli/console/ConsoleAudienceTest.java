@@ -19,4 +19,21 @@ class ConsoleAudienceTest extends ConsoleScenario {
         browser.waitForText(
                 "main", "Product edited", "Organizations All except org-03, not known to have rules version 4");
     }
+
+    @Test
+    void namesTheMembersThatLackTheAnnouncementUntilItIsSent() {
+        String roundId = openRound("deferred", Duration.ofHours(1));
+        // Filling a member's memory takes thousands of rounds, so FullMemberTest covers the field itself.
+        browser.editResponses("""
+                if (json.id === args[0] && !window.isAnnounced) {
+                  json.unannounced_organizations = ['org-02', '<b>org-03</b>'];
+                }""", roundId);
+
+        browser.setFragment("#/rounds/" + roundId);
+
+        browser.waitForText(
+                "main", "Cannot pledge yet org-02, <b>org-03</b>: unreachable, or without memory for more rounds");
+        browser.runScript("window.isAnnounced = true");
+        browser.waitForNoText("main", "Cannot pledge yet");
+    }
 }

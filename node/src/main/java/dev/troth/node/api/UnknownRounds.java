@@ -24,7 +24,8 @@ final class UnknownRounds {
                 ? error
                 : Futures.makeRetryable(
                         error,
-                        "its announcement by " + homeId + " is late, or it does not exist, or its audience lacks "
+                        "its announcement by " + homeId + " is late, or is deferred because " + organizationId
+                                + " is full (see unannounced_organizations in the home's view), or it does not exist, or its audience lacks "
                                 + organizationId);
     }
 }

@@ -47,6 +47,7 @@ export function renderRoundSummary(session, round, index) {
       ['Opened by', round.opened_by],
       ['Cancelled by', round.cancelled_by],
       ['Organizations', formatAudience(round)],
+      ['Cannot pledge yet', round.unannounced_organizations && renderUnannounced(round.unannounced_organizations)],
       ['Rules version', round.rules_version],
     ]),
   );
@@ -165,6 +166,11 @@ function renderMeter(round) {
     renderMarker('Target', round.target_kw, 11),
     round.cap_kw && renderMarker('Cap', round.cap_kw, 57),
   );
+}
+
+function renderUnannounced(organizationIds) {
+  const text = `${formatIds(organizationIds, 8)}: unreachable, or without memory for more rounds`;
+  return span({ class: 'warning' }, text);
 }
 
 function formatAudience({ audience, omitted_organizations: omittedIds }) {
