@@ -8,3 +8,12 @@ A file system that is remounted read-only has the same result, because the runne
 - **Fix.** The runner's own claim counts as undelivered only if the same run had seen the effect unclaimed. An effect with no claim is declined as before.
 - **Test.** The scenario `pair-with-outdated-file`, in both languages.
 - **Cost.** If a claim's response is lost, the link stays down until the window ends, and the runner also restarts, the undelivered effect stays acknowledged. That equals a claimant that has died.
+
+## A single runner
+
+The [fix for a lost response](runner-lost-acknowledgement-response.md) brought the fault back, as its author noted. If the file became read-only while it said `ACKNOWLEDGING`, the runner delivered, and declined at its next start after the window.
+
+- **Fix.** The same rule: only a run that has seen the effect undelivered declines it. A stored `ACKNOWLEDGING` whose window ends within 15 s of the start, before `onResume` is certain to have stopped the device, counts as `PENDING`. A stored `MISSED` is still trusted.
+- **Rejected by reasoning.** Requiring `acknowledgement_expired` declines a delivery whose link failed before its second acknowledgement. Not starting until the file is writable turns a disk fault into a missed delivery.
+- **Test.** The scenario `read-only-file`, in both languages.
+- **Cost.** A runner that loses the response and is then down until the window's end declines nothing. From rules version 5 the acknowledgement has expired, unless it was sent in the last 5 s. Under version 4 it stays, like that of a runner that dies after the response.

@@ -13,8 +13,7 @@ Deleting the whole schedule was rejected: it would interrupt deliveries that sur
 
 **Test.** The scenario `site-recovery`, in both languages. With the earlier Python runner it also showed that a lost stand-down stopped an effect, and that an effect decided after the restart kept the lost amount.
 
-**Cost.** None without a refused cursor. A runner that restarts while the recovered organization is unreachable still follows its file, and one that had a decline to send sends it before its cursor is refused.
-`RunnerScenarioTest.sendsADeclineWhoseCauseASiteRecoveryHasLost` shows that. A read of the feed before each decline would not close it, because the client's retries of one request can span the recovery. The decline would have to name its cursor.
+**Cost.** None without a refused cursor. A runner that restarts while the recovered organization is unreachable still follows its file. Its [declines](runner-declines-across-site-recovery.md) needed a fix of their own.
 
 **The rules version can be lost too.** A model that tested this fix found in the simulation that a single runner kept version 5 after a recovery to version 4. It sent `valid_for`, which that version refuses, so no further effect would start.
 A refused cursor now makes it read the version again. The scenario is `site-recovery-to-version-4`.

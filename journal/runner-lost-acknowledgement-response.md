@@ -21,8 +21,7 @@ A dependent plant ran the whole window without a warning, and the effect stayed 
 **Tests.** The scenarios `lost-acknowledgement-response` and `lost-acknowledgement-response-and-restart`, in both languages. Both fail with the earlier Python runner.
 
 **Cost.** Argued: one more write of the file and one more logged command for each effect. Under rules version 4, a status read takes the command's place, and the dependents learn only after the window.
-A link that fails between the two requests warns the dependents although the device runs. If the file can be neither replaced nor deleted after it has stored `ACKNOWLEDGING`, a restart after the window declines a delivered effect.
-`RunnerScenarioTest.declinesADeliveredEffectAfterItsFileBecameReadOnly` shows that. Requiring `acknowledgement_expired` for the decline would omit it under version 4, and for an acknowledgement of the window's last 5 s.
+A link that fails between the two requests warns the dependents although the device runs. A file that kept `ACKNOWLEDGING` made a restart [decline a delivered effect](runner-declines-delivered-effect.md#a-single-runner).
 
 **The same fault without a file.** A model that tested this fix found that a runner without its file acknowledged an already acknowledged effect for good, although a lost response starts nothing there either.
 Each acknowledgement of an effect that is not `SCHEDULED` now expires. The scenario is `lost-acknowledgement-response-without-file`.

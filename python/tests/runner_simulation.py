@@ -216,13 +216,14 @@ class Simulation(Device):
     def list_effects(self, resource, after="", wait=0, *, include_warnings=None, active=False):
         if active:
             return self.serve_request(self.list_active_effects)
-        prefix = f"{self.recovery_count}:"
-        if after and not after.startswith(prefix):
-            raise ApiError("INVALID_ARGUMENT", "after is foreign", retryable=False)
-        position = int(after.removeprefix(prefix) or 0)
+        self.require_current_cursor(after)
+        position = int(after.removeprefix(self.get_cursor_prefix()) or 0)
         if "slow pages" in self.flags and position + self.page_size < len(self.feed):
             self.sleep(6_000)
-        entries = self.serve_request(lambda: self.feed[position:], wait, lambda: len(self.feed) > position)
+        entries = self.serve_request(
+            lambda: self.feed[position:], wait, lambda: len(self.feed) > position or not self.is_current_cursor(after)
+        )
+        self.require_current_cursor(after)
         entries = entries[: self.page_size or None]
         end_position = position + len(entries)
         self.read_count = max(self.read_count, end_position)
@@ -233,7 +234,21 @@ class Simulation(Device):
             self.apply_command("link", "down")
         kinds = ("effects", "notices", "warnings") if include_warnings else ("effects", "notices")
         page = {name: [entry for kind, entry in entries if kind == name] for name in kinds}
-        return {**page, "next_cursor": f"{prefix}{end_position}", "has_more": end_position < len(self.feed)}
+        return {
+            **page,
+            "next_cursor": f"{self.get_cursor_prefix()}{end_position}",
+            "has_more": end_position < len(self.feed),
+        }
+
+    def get_cursor_prefix(self):
+        return f"{self.recovery_count}~own:" if self.recovery_count else "own:"
+
+    def is_current_cursor(self, cursor):
+        return not cursor or cursor.startswith(self.get_cursor_prefix())
+
+    def require_current_cursor(self, cursor):
+        if not self.is_current_cursor(cursor):
+            raise ApiError("INVALID_ARGUMENT", f"cursor={cursor}", retryable=False)
 
     def list_active_effects(self):
         effects = [
@@ -243,7 +258,7 @@ class Simulation(Device):
             and pledge.get("effect_response") != "DECLINED"
             and not pledge.get("condition_lost")
         ]
-        return {"effects": effects, "next_cursor": "0"}
+        return {"effects": effects, "next_cursor": f"{self.get_cursor_prefix()}{len(self.feed)}"}
 
     def get_pledge(self, round_id, name, with_product):
         if "slow history" in self.flags and name.startswith("old"):
@@ -254,17 +269,20 @@ class Simulation(Device):
             raise VerificationError("no receipt")
         return pledge
 
-    def respond_to_effect(self, effect_id, response, reason="", instance="", valid_for=0):
-        if valid_for and self.rules_version < 5:
-            raise InvariantViolation(f"valid_for was sent at rules_version={self.rules_version}")
-        pledge = self.serve_request(lambda: self.apply_response(effect_id, response, reason, instance, valid_for))
+    def respond_to_effect(self, effect_id, response, reason="", instance="", valid_for=0, *, if_cursor=""):
+        if (valid_for or if_cursor) and self.rules_version < 5:
+            raise InvariantViolation(f"valid_for or if_cursor was sent at rules_version={self.rules_version}")
+        pledge = self.serve_request(
+            lambda: self.apply_response(effect_id, response, reason, instance, valid_for, if_cursor)
+        )
         if "cut_after_response" in self.flags:
             self.flags.remove("cut_after_response")
             self.apply_command("link", "down")
             raise ApiError("UNAVAILABLE", "the response is lost", retryable=True)
         return pledge
 
-    def apply_response(self, effect_id, response, reason, instance, valid_for):
+    def apply_response(self, effect_id, response, reason, instance, valid_for, if_cursor):
+        self.require_current_cursor(if_cursor)
         pledge = self.pledges[effect_id]
         if len(reason.encode("utf-16-le")) > 2048:
             raise ApiError("TOO_LARGE", "reason", retryable=False)

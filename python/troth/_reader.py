@@ -4,7 +4,7 @@ import logging
 
 from ._runner_host import RunnerHost
 from ._schedule import CONDITION_LOST_REASON, NO_END_MILLIS, EffectSchedule
-from ._schedule_state import Entry, Phase, parse_millis
+from ._schedule_state import Entry, Phase, parse_millis, parse_recovery_count
 from .client import Client
 from .device import Device
 from .errors import ApiError, VerificationError
@@ -57,6 +57,7 @@ class EffectReader:
         self._feed = EffectFeed(client, resource_id, schedule.get_cursor())
         self._earlier_cursor = ""  # Reads the feed from its start, for the warnings that precede the stored cursor.
         self._rules_version = 0
+        self._recovery_count = 0  # The number of site recoveries that precede the last list of active effects.
         self._is_resumed = False
         self._is_cursor_refused = False
         self._has_page = False
@@ -93,6 +94,7 @@ class EffectReader:
             page = self._client.list_effects(self._resource_id, cursor, active=True)
             effects += page["effects"]
             cursor, has_more = page["next_cursor"], page.get("has_more", False)
+        self._recovery_count = parse_recovery_count(cursor)
         self._earlier_cursor = ""
         self._is_resumed = self._schedule.resume_effects(effects, self._is_cursor_refused)
         self._is_cursor_refused = False
@@ -133,9 +135,11 @@ class EffectReader:
         except ApiError as error:
             if error.code != "INVALID_ARGUMENT" or not self._feed.cursor:
                 raise
-            # The cursor is foreign, or precedes a site recovery, which may have lost acknowledgements too.
-            logger.warning("reading the feed from its start: %s", error)
-            self._feed.cursor, self._is_resumed, self._is_cursor_refused = "", False, True
+            self._restart_feed(str(error))
+            return
+        # An empty cursor is never refused.
+        if parse_recovery_count(self._feed.cursor) != self._recovery_count:
+            self._restart_feed("a site recovery has followed the list of active effects")
             return
         self._has_page, self._has_more = True, has_more
         live_ends = self._list_live_ends()
@@ -149,11 +153,18 @@ class EffectReader:
         if not has_more or self._list_live_ends() != live_ends:
             self._schedule.save_state()
 
+    def _restart_feed(self, cause: str) -> None:
+        """The cursor is foreign, or precedes a site recovery, which may have lost acknowledgements too."""
+        logger.warning("reading the feed from its start: %s", cause)
+        self._feed.cursor, self._is_resumed, self._is_cursor_refused = "", False, True
+
     def _list_live_ends(self) -> list[tuple[str, int]]:
         return [(entry.id, entry.end_millis) for entry in self._schedule.list_entries() if entry.is_live]
 
     def _compute_delay_millis(self, entry: Entry) -> int:
         """Returns the time until the entry needs a request, or at least the wait of a long poll if it needs none."""
+        if not entry.is_live and not self._feed.cursor:  # A decline needs a cursor.
+            return _FEED_WAIT_MILLIS
         due_millis = entry.next_request_millis
         if _has_ended(entry):
             if self._has_more:
@@ -213,7 +224,9 @@ class EffectReader:
         if not self._apply_pledge(entry, pledge):
             return
         claimant = pledge.get("instance", "")
-        if self._instance and claimant not in ("", self._instance):
+        # A site recovery can lose a claim, whose instance still delivers the effect and repeats the claim.
+        is_claimed_elsewhere = claimant != self._instance if claimant else entry.phase is Phase.CLAIMED_ELSEWHERE
+        if self._instance and is_claimed_elsewhere:
             self._schedule.set_phase(entry, Phase.CLAIMED_ELSEWHERE)
             return
         if not entry.is_verified:
@@ -321,7 +334,8 @@ class EffectReader:
             # An outdated file hides a claim that an earlier run made and delivered.
             is_own_unused_claim = entry.is_verified and pledge.get("instance") == self._instance
             if "effect_response" not in pledge:
-                self._send_decline(entry, "the window ended before the agent saw the effect")
+                if entry.phase is Phase.MISSED or not self._schedule.may_have_lost_acknowledgement(entry):
+                    self._send_decline(entry, "the window ended before the agent saw the effect")
             elif (
                 entry.phase is Phase.MISSED
                 and pledge["effect_response"] == "ACKNOWLEDGED"
@@ -331,8 +345,16 @@ class EffectReader:
         self._schedule.remove_entry(entry)
 
     def _send_decline(self, entry: Entry, reason: str) -> None:
+        """Raises if a site recovery has followed the cursor. The next read of the feed then discards the entry."""
+        if self._rules_version < _EXPIRY_RULES_VERSION:
+            self._read_rules_version()
+        supports_if_cursor = self._rules_version >= _EXPIRY_RULES_VERSION
+        if not supports_if_cursor:
+            self._schedule.require_open()
+            self._client.list_effects(self._resource_id, self._feed.cursor)
         self._schedule.require_open()
-        self._client.respond_to_effect(entry.id, "DECLINED", reason)
+        if_cursor = self._feed.cursor if supports_if_cursor else ""
+        self._client.respond_to_effect(entry.id, "DECLINED", reason, if_cursor=if_cursor)
 
     def _fetch_pledge(self, entry: Entry) -> Pledge | None:
         """Returns None if the pledge cannot be verified."""

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import TypeVar, cast
 
 from ._runner_host import RunnerHost
-from ._schedule_state import Entry, Phase, ScheduleState, parse_millis
+from ._schedule_state import Entry, Phase, ScheduleState, parse_millis, parse_recovery_count
 from .device import Device
 from .models import Effect, EffectNotice, EffectPage, EffectWarning
 
@@ -47,6 +47,13 @@ class EffectSchedule:
         except OSError as error:
             logger.error("reading the feed from its start: cannot read cursor_file: %s", error)
         self._state.parse_text(self._stored_text, resource_id)
+        for entry in list(self._state.entries.values()):
+            # No cursor shows whether a site recovery has lost the cause of this decline. A cause that remains recurs.
+            if entry.phase is Phase.DECLINING and not self._state.cursor:
+                del self._state.entries[entry.id]
+            # The file may be outdated, and the device may have run since. This run would not stop it before its end.
+            if entry.phase is Phase.ACKNOWLEDGING and entry.end_millis <= host.get_wall_millis() + _FEED_TIMEOUT_MILLIS:
+                entry.phase = Phase.PENDING
         self._created_millis = self._last_page_millis = host.get_monotonic_millis()
         self._is_resumed = False
         self._is_closed = False
@@ -181,8 +188,12 @@ class EffectSchedule:
             for effect in active_effects
         }
         for entry in list(self._state.entries.values()):
+            window_end_millis = parse_millis(entry.effect["window"]["end"])
             if entry.is_live and entry.id in end_millis_by_id:
                 entry.end_millis = end_millis_by_id[entry.id]
+            elif entry.end_millis == NO_END_MILLIS and window_end_millis <= self._host.get_wall_millis():
+                # The device has refused the effect or failed to start it, which no recovery reverses.
+                self._state.entries[entry.id] = Entry(entry.effect, Phase.MISSED, window_end_millis, is_verified=True)
             elif entry.phase is not Phase.MISSED or entry.id in end_millis_by_id:
                 del self._state.entries[entry.id]
                 if entry.is_live:
@@ -334,7 +345,14 @@ class EffectSchedule:
 
     def set_cursor(self, cursor: str) -> None:
         with self.lock:
+            if parse_recovery_count(cursor) != parse_recovery_count(self._state.cursor):
+                self._state.recovery_millis = self._host.get_wall_millis()
             self._state.cursor = cursor
+
+    def may_have_lost_acknowledgement(self, entry: Entry) -> bool:
+        """Returns whether the effect may have started under an acknowledgement that a site recovery has lost."""
+        with self.lock:
+            return entry.start_millis <= self._state.recovery_millis
 
     def save_state(self) -> None:
         with self._file_lock:

@@ -59,6 +59,8 @@ class ScheduleState:
 
     instance: str
     cursor: str = ""
+    # When a cursor first showed the last site recovery, which may have lost any earlier acknowledgement.
+    recovery_millis: int = 0
     entries: dict[str, Entry] = field(default_factory=dict)
     # The effects for which `on_stop` has yet to return.
     stop_ids: set[str] = field(default_factory=set)
@@ -74,6 +76,8 @@ class ScheduleState:
         for entry in self.entries.values():
             fields = f"{entry.phase.name} {entry.end_millis} instance={self.instance} reason={quote_plus(entry.reason)}"
             lines.append(f"effect {fields} {json.dumps(entry.effect)}")
+        if self.recovery_millis:
+            lines.append(f"recovered {self.recovery_millis}")
         lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]
         lines += [f"warned {effect_id}" for effect_id in sorted(self.warned_ids)]
         lines += [f"unread {effect_id}" for effect_id in sorted(self.unread_ids)]
@@ -103,6 +107,8 @@ class ScheduleState:
             if entry.is_live and match[3] != self.instance:
                 entry.phase = Phase.PENDING
             self.entries[entry.id] = entry
+        elif line.startswith("recovered "):
+            self.recovery_millis = int(line.removeprefix("recovered "))
         elif line.startswith("stop "):
             self.stop_ids.add(line.removeprefix("stop "))
         elif line.startswith("warned "):
@@ -113,6 +119,12 @@ class ScheduleState:
             warning = json.loads(line.removeprefix("warning "))
             parse_millis(warning["window"]["end"])
             self.warnings[warning["effect_id"]] = warning
+
+
+def parse_recovery_count(cursor: str) -> int:
+    """Returns the number of site recoveries that precede a feed cursor."""
+    match = re.match("([1-9][0-9]{0,8})~", cursor)
+    return int(match[1]) if match else 0
 
 
 def parse_millis(text: str) -> int:

@@ -261,16 +261,26 @@ class Client:
         return cast(EffectPage, {"notices": [], **self._send_request(Request("GET", target, "effects"), wait)})
 
     def respond_to_effect(
-        self, effect_id: str, response: EffectResponse, reason: str = "", instance: str = "", valid_for: float = 0
+        self,
+        effect_id: str,
+        response: EffectResponse,
+        reason: str = "",
+        instance: str = "",
+        valid_for: float = 0,
+        *,
+        if_cursor: str = "",
     ) -> Pledge:
         """`effect_id` is the pledge's id. A pledge can be declined from its round's deadline on.
 
         Returns the pledge without a receipt. Deliver nothing if it has `condition_lost`.
         With `valid_for`, in seconds, an acknowledgement expires unless it is repeated. That needs rules version 5.
+        So does `if_cursor`, a feed cursor: the request is refused if a site recovery has followed it.
         """
         body = {"response": response, "reason": reason, **({"instance": instance} if instance else {})}
         if valid_for:
             body["valid_for"] = f"PT{valid_for:.3f}S"
+        if if_cursor:
+            body["if_cursor"] = if_cursor
         pledge = self._send_request(Request("PUT", _build_target("effects", effect_id, "response"), "id", body))
         with _report_failure_as_unknown():
             require_equal(pledge, {"id": effect_id})

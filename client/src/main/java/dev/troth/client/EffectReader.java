@@ -20,6 +20,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.RecoveryCursor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,6 +91,8 @@ final class EffectReader {
     private EffectFeed earlierFeed;
 
     private int rulesVersion;
+    /** The number of site recoveries that precede the last list of active effects. */
+    private long recoveryCount;
 
     private boolean isResumed;
     private boolean isCursorRefused;
@@ -157,6 +160,7 @@ final class EffectReader {
             effects.addAll(page.getEffectsList());
             request.setAfter(page.getNextCursor());
         } while (page.getHasMore());
+        recoveryCount = RecoveryCursor.parse(page.getNextCursor()).recoveryCount();
         earlierFeed = new EffectFeed(api.listEffects(), resourceId, "");
         isResumed = schedule.resumeEffects(effects, isCursorRefused);
         isCursorRefused = false;
@@ -202,11 +206,12 @@ final class EffectReader {
                     || feed.getCursor().isEmpty()) {
                 throw e;
             }
-            // The cursor is foreign, or precedes a site recovery, which may have lost acknowledgements too.
-            LOGGER.log(WARNING, "reading the feed from its start: " + e.getMessage());
-            feed = new EffectFeed(api.listEffects(), resourceId, "");
-            isResumed = false;
-            isCursorRefused = true;
+            restartFeed(e.getError().getMessage());
+            return;
+        }
+        // An empty cursor is never refused.
+        if (RecoveryCursor.parse(page.getNextCursor()).recoveryCount() != recoveryCount) {
+            restartFeed("a site recovery has followed the list of active effects");
             return;
         }
         hasPage = true;
@@ -224,6 +229,14 @@ final class EffectReader {
         }
     }
 
+    /** The cursor is foreign, or precedes a site recovery, which may have lost acknowledgements too. */
+    private void restartFeed(String cause) {
+        LOGGER.log(WARNING, "reading the feed from its start: " + cause);
+        feed = new EffectFeed(api.listEffects(), resourceId, "");
+        isResumed = false;
+        isCursorRefused = true;
+    }
+
     private Map<String, Long> listLiveEnds() {
         return schedule.listEntries().stream()
                 .filter(Entry::isLive)
@@ -232,7 +245,9 @@ final class EffectReader {
 
     /** Returns the time until the entry needs a request, or at least the wait of a long poll if it needs none. */
     private long computeDelayMillis(Entry entry) {
-        if (entry.hasEnded() && hasMore) {
+        // A decline needs a cursor.
+        if ((entry.hasEnded() && hasMore)
+                || (!entry.isLive() && feed.getCursor().isEmpty())) {
             return FEED_WAIT_MILLIS;
         }
         long dueMillis = Math.max(entry.nextRequestMillis, entry.hasEnded() ? nextHistoryMillis : 0);
@@ -308,7 +323,7 @@ final class EffectReader {
         if (!applyPledge(entry, pledge)) {
             return;
         }
-        if (!instance.isEmpty() && isClaimedElsewhere(pledge)) {
+        if (!instance.isEmpty() && isClaimedElsewhere(entry, pledge)) {
             schedule.setPhase(entry, Phase.CLAIMED_ELSEWHERE);
             return;
         }
@@ -371,8 +386,11 @@ final class EffectReader {
         return entry.phase == Phase.SCHEDULED && dueMillis <= host.getWallMillis() ? 0 : dueMillis;
     }
 
-    private boolean isClaimedElsewhere(Pledge pledge) {
-        return !pledge.getInstance().isEmpty() && !pledge.getInstance().equals(instance);
+    /** A site recovery can lose a claim, whose instance still delivers the effect and repeats the claim. */
+    private boolean isClaimedElsewhere(Entry entry, Pledge pledge) {
+        return pledge.getInstance().isEmpty()
+                ? entry.phase == Phase.CLAIMED_ELSEWHERE
+                : !pledge.getInstance().equals(instance);
     }
 
     private void acknowledgeEffect(Entry entry, String claimant) {
@@ -463,7 +481,9 @@ final class EffectReader {
             // An outdated file hides a claim that an earlier run made and delivered.
             boolean isOwnUnusedClaim = entry.isVerified && pledge.getInstance().equals(instance);
             if (pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED) {
-                sendDecline(entry, "the window ended before the agent saw the effect");
+                if (entry.phase == Phase.MISSED || !schedule.mayHaveLostAcknowledgement(entry)) {
+                    sendDecline(entry, "the window ended before the agent saw the effect");
+                }
             } else if (entry.phase == Phase.MISSED
                     && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED
                     && (pledge.getInstance().isEmpty() || isOwnUnusedClaim)) {
@@ -473,13 +493,23 @@ final class EffectReader {
         schedule.removeEntry(entry);
     }
 
+    /** Throws if a site recovery has followed the cursor. The next read of the feed then discards the entry. */
     private void sendDecline(Entry entry, String reason) {
+        if (rulesVersion < EXPIRY_RULES_VERSION) {
+            readRulesVersion();
+        }
+        boolean supportsIfCursor = rulesVersion >= EXPIRY_RULES_VERSION;
+        if (!supportsIfCursor) {
+            schedule.requireOpen();
+            ListEffectsResponse unusedPage = feed.pollPage(Duration.ZERO);
+        }
         schedule.requireOpen();
         Pledge unused = api.respondToEffect()
                 .apply(RespondToEffectRequest.newBuilder()
                         .setEffectId(entry.getId())
                         .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
                         .setReason(reason)
+                        .setIfCursor(supportsIfCursor ? feed.getCursor() : "")
                         .build());
     }
 

@@ -11,6 +11,7 @@ import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.RecoveryCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +74,17 @@ final class EffectSchedule {
             LOGGER.log(ERROR, "reading the feed from its start: cannot read cursorFile: " + e);
         }
         state.parseText(storedText, resourceId);
+        if (state.cursor.isEmpty()) {
+            // No cursor shows whether a site recovery has lost the cause of these declines. A cause that remains
+            // recurs.
+            state.entries.values().removeIf(entry -> entry.phase == Phase.DECLINING);
+        }
+        for (Entry entry : state.entries.values()) {
+            // The file may be outdated, and the device may have run since. This run would not stop it before its end.
+            if (entry.phase == Phase.ACKNOWLEDGING && entry.endMillis <= host.getWallMillis() + FEED_TIMEOUT_MILLIS) {
+                entry.phase = Phase.PENDING;
+            }
+        }
         createdMillis = host.getMonotonicMillis();
         lastPageMillis = createdMillis;
     }
@@ -242,8 +254,14 @@ final class EffectSchedule {
         }
         for (Entry entry : listEntries()) {
             Long endMillis = endMillisById.get(entry.getId());
+            long windowEndMillis = entry.effect.getWindow().getEndMillis();
             if (entry.isLive() && endMillis != null) {
                 entry.endMillis = endMillis;
+            } else if (entry.endMillis == NO_END_MILLIS && windowEndMillis <= host.getWallMillis()) {
+                // The device has refused the effect or failed to start it, which no recovery reverses.
+                var missedEntry = new Entry(entry.effect, Phase.MISSED, windowEndMillis, "");
+                missedEntry.isVerified = true;
+                state.entries.put(entry.getId(), missedEntry);
             } else if (entry.phase != Phase.MISSED || endMillis != null) {
                 state.entries.remove(entry.getId());
                 if (entry.isLive()) {
@@ -419,7 +437,16 @@ final class EffectSchedule {
     }
 
     synchronized void setCursor(String cursor) {
+        if (RecoveryCursor.parse(cursor).recoveryCount()
+                != RecoveryCursor.parse(state.cursor).recoveryCount()) {
+            state.recoveryMillis = host.getWallMillis();
+        }
         state.cursor = cursor;
+    }
+
+    /** Returns whether the effect may have started under an acknowledgement that a site recovery has lost. */
+    synchronized boolean mayHaveLostAcknowledgement(Entry entry) {
+        return entry.getStartMillis() <= state.recoveryMillis;
     }
 
     void saveState() {

@@ -101,6 +101,8 @@ final class ScheduleState {
     final Map<String, EffectWarning> warnings = new LinkedHashMap<>();
 
     String cursor = "";
+    /** When a cursor first showed the last site recovery, which may have lost any earlier acknowledgement. */
+    long recoveryMillis;
 
     ScheduleState(String instance) {
         this.instance = instance;
@@ -111,6 +113,9 @@ final class ScheduleState {
         for (Entry entry : entries.values()) {
             lines.add("effect " + entry.phase + " " + entry.endMillis + " instance=" + instance + " reason="
                     + URLEncoder.encode(entry.reason, UTF_8) + " " + Json.print(entry.effect));
+        }
+        if (recoveryMillis != 0) {
+            lines.add("recovered " + recoveryMillis);
         }
         stopIds.forEach(effectId -> lines.add("stop " + effectId));
         warnedIds.forEach(effectId -> lines.add("warned " + effectId));
@@ -159,6 +164,8 @@ final class ScheduleState {
                 entry.phase = Phase.PENDING;
             }
             entries.put(entry.getId(), entry);
+        } else if (line.startsWith("recovered ")) {
+            recoveryMillis = Long.parseLong(line.substring("recovered ".length()));
         } else if (line.startsWith("stop ")) {
             stopIds.add(line.substring("stop ".length()));
         } else if (line.startsWith("warned ")) {

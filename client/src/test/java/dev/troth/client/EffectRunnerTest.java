@@ -67,7 +67,7 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
                 .hasMessageContaining("expired");
 
         assertThat(stoppedIds).containsExactly("own:p");
-        assertThat(Files.readAllLines(getCursorFile()).getFirst()).isEqualTo("0:2");
+        assertThat(Files.readAllLines(getCursorFile()).getFirst()).isEqualTo("own:2");
     }
 
     @Test

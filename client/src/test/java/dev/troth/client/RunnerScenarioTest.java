@@ -11,8 +11,6 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,38 +78,5 @@ class RunnerScenarioTest {
                         .noneMatch(event -> event.contains("expired"));
             }
         }
-    }
-
-    /** The file keeps the phase {@code ACKNOWLEDGING}, which denies the delivery. Expected: no decline. */
-    @Test
-    @Tag("known-issue")
-    void declinesADeliveredEffectAfterItsFileBecameReadOnly() {
-        List<String> lines = List.of(
-                "1 cut_after_response",
-                "1 issue first 50 80",
-                "2 disk read_only",
-                "10 link up",
-                "100 kill",
-                "101 start");
-
-        assertThat(new RunnerSimulation(lines, "", -1).runScenario().trace)
-                .containsSubsequence("50 start first", "80 stop first", "101 DECLINED first");
-    }
-
-    /** The decline precedes the refusal of the cursor. Expected: the effect that was decided again starts. */
-    @Test
-    @Tag("known-issue")
-    void sendsADeclineWhoseCauseASiteRecoveryHasLost() {
-        List<String> lines = List.of(
-                "1 issue first 100 150",
-                "10 cut_after_page",
-                "10 lose_condition first",
-                "12 recover_site",
-                "13 issue first 100 150",
-                "20 link up");
-
-        assertThat(new RunnerSimulation(lines, "", -1).runScenario().trace)
-                .contains("20 DECLINED first")
-                .doesNotContain("100 start first");
     }
 }

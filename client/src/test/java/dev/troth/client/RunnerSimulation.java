@@ -308,18 +308,19 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
         if (request.getActive()) {
             return serveRequest(() -> log.listActiveEffects(toMillis(second)));
         }
-        if (!request.getAfter().isEmpty() && !request.getAfter().startsWith(log.getCursorPrefix())) {
-            throw createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
-        }
+        log.requireCurrentCursor(request.getAfter());
         int position = Integer.parseInt("0" + request.getAfter().replace(log.getCursorPrefix(), ""));
         if (flags.contains("slow pages") && pageSize < log.feed.size() - position) {
             sleep(6_000);
         }
         IntSupplier endPosition = () -> position + Math.min(pageSize, log.feed.size() - position);
         ListEffectsResponse page = serveRequest(
-                () -> log.readFeed(position, endPosition.getAsInt()),
+                () -> {
+                    log.requireCurrentCursor(request.getAfter());
+                    return log.readFeed(position, endPosition.getAsInt());
+                },
                 request.getWaitMillis(),
-                () -> log.feed.size() > position);
+                () -> log.feed.size() > position || !log.isCurrentCursor(request.getAfter()));
         readCount = Math.max(readCount, endPosition.getAsInt());
         if (!text.isEmpty()) {
             flags.remove("forgetful");
@@ -347,9 +348,10 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
 
     private Pledge respondToEffect(RespondToEffectRequest request) {
         return serveRequest(() -> {
-            if (request.getValidForMillis() != 0 && rulesVersion < 5) {
-                throw new AssertionError("valid_for was sent at rules_version=" + rulesVersion);
+            if ((request.getValidForMillis() != 0 || !request.getIfCursor().isEmpty()) && rulesVersion < 5) {
+                throw new AssertionError("valid_for or if_cursor was sent at rules_version=" + rulesVersion);
             }
+            log.requireCurrentCursor(request.getIfCursor());
             boolean wasExpired = log.getPledge(request.getEffectId()).getAcknowledgementExpired();
             Pledge pledge = log.applyResponse(request, toMillis(second));
             if (request.getResponse() == EFFECT_RESPONSE_DECLINED) {

@@ -14,6 +14,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.WarningReason;
 import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.RecoveryCursor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +60,17 @@ final class SimulatedEffectLog {
     }
 
     String getCursorPrefix() {
-        return recoveryCount + ":";
+        return new RecoveryCursor(recoveryCount, "own:").format();
+    }
+
+    boolean isCurrentCursor(String cursor) {
+        return cursor.isEmpty() || cursor.startsWith(getCursorPrefix());
+    }
+
+    void requireCurrentCursor(String cursor) {
+        if (!isCurrentCursor(cursor)) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "cursor=" + cursor);
+        }
     }
 
     Pledge.Builder getPledge(String effectId) {
@@ -142,6 +153,7 @@ final class SimulatedEffectLog {
                 .addAllEffects(effects.stream()
                         .filter(effect -> isActive(effect, nowMillis))
                         .toList())
+                .setNextCursor(getCursorPrefix() + feed.size())
                 .build();
     }
 

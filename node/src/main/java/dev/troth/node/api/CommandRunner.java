@@ -51,6 +51,22 @@ final class CommandRunner {
                 caller, permission, RequestCosts.estimateCommand(command), () -> submit(caller, command));
     }
 
+    /** Submits the command unless {@code check} throws, which runs in a linearizable read. */
+    CompletableFuture<CommandResult> executeAfterCheck(
+            Caller caller, Permission permission, Command.Builder builder, Runnable check) {
+        Command command = builder.build();
+        return access.runCommand(
+                caller,
+                permission,
+                RequestCosts.estimateCommand(command),
+                () -> replica.readCertified(
+                                /* stale= */ false, () -> {
+                                    check.run();
+                                    return command;
+                                })
+                        .thenCompose(checked -> submit(caller, checked)));
+    }
+
     void requireValid(Command command) {
         ApiError invalid = Validation.validateCommand(command, replica.getOrganizationId());
         if (invalid != null) {

@@ -389,8 +389,16 @@ public final class TrothService {
         if (request.getValidForMillis() != 0 && lacksFeature(Feature.ACKNOWLEDGEMENT_EXPIRY)) {
             return refuseUntilActivation("valid_for", Feature.ACKNOWLEDGEMENT_EXPIRY);
         }
-        return commands.execute(caller, Permission.RESPOND, Command.newBuilder().setRespondToEffect(request))
-                .thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
+        var command =
+                Command.newBuilder().setRespondToEffect(request.toBuilder().clearIfCursor());
+        CompletableFuture<CommandResult> response = request.getIfCursor().isEmpty()
+                ? commands.execute(caller, Permission.RESPOND, command)
+                : commands.executeAfterCheck(
+                        caller,
+                        Permission.RESPOND,
+                        command,
+                        () -> recoveryFence.requireCurrentCursor(request.getIfCursor()));
+        return response.thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
     }
 
     public CompletableFuture<ReportDeliveryResponse> reportDelivery(Caller caller, ReportDeliveryRequest request) {

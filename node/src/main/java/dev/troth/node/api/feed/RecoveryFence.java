@@ -9,18 +9,15 @@ import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.MachineRow;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.RecoveryCursor;
 import dev.troth.protocol.json.InputErrors;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Refuses a feed cursor from before a site recovery, whose position may lie in a lost block and would then skip new entries.
- * After a recovery, each cursor starts with the number of recoveries and a tilde. Register it before the feeds. Thread-safe.
+ * Register it before the feeds. Thread-safe.
  */
 public final class RecoveryFence implements BlockListener {
-    private static final Pattern PREFIXED_CURSOR = Pattern.compile("([1-9][0-9]{0,8})~(.+)");
-
     /** These name no position, so they are valid in every history. */
     private static final Set<String> START_CURSORS = Set.of("", "0", "now");
 
@@ -32,12 +29,11 @@ public final class RecoveryFence implements BlockListener {
         private final boolean stale;
 
         private Read(String after, boolean stale) {
-            Matcher fields = PREFIXED_CURSOR.matcher(after);
-            boolean hasPrefix = fields.matches();
+            RecoveryCursor cursor = RecoveryCursor.parse(after);
             this.after = after;
             this.stale = stale;
-            feedCursor = hasPrefix ? fields.group(2) : after;
-            cursorRecoveryCount = hasPrefix ? Long.parseLong(fields.group(1)) : 0;
+            feedCursor = cursor.feedCursor();
+            cursorRecoveryCount = cursor.recoveryCount();
         }
 
         /** Returns the cursor without its prefix. */
@@ -57,7 +53,7 @@ public final class RecoveryFence implements BlockListener {
             if (isOlderThan(count) || cursorRecoveryCount > count) {
                 throw createError();
             }
-            return count == 0 ? nextFeedCursor : count + "~" + nextFeedCursor;
+            return new RecoveryCursor(count, nextFeedCursor).format();
         }
 
         private boolean isOlderThan(long count) {
@@ -65,8 +61,7 @@ public final class RecoveryFence implements BlockListener {
         }
 
         private RuntimeException createError() {
-            return InputErrors.createMismatch(
-                    "after", "empty, or a next_cursor from after the organization's last site recovery", after);
+            return createCursorError("after", after);
         }
     }
 
@@ -85,6 +80,18 @@ public final class RecoveryFence implements BlockListener {
             throw read.createError();
         }
         return read;
+    }
+
+    /** Throws an {@code ApiException} if {@code ifCursor} is of another history. Call it in a linearizable read. */
+    public void requireCurrentCursor(String ifCursor) {
+        if (RecoveryCursor.parse(ifCursor).recoveryCount() != recoveryCount) {
+            throw createCursorError("if_cursor", ifCursor);
+        }
+    }
+
+    private static RuntimeException createCursorError(String fieldName, String cursor) {
+        return InputErrors.createMismatch(
+                fieldName, "empty, or a next_cursor from after the organization's last site recovery", cursor);
     }
 
     @Override
