@@ -12,7 +12,9 @@ Such an `optIn` now gets 450, and the next poll has the new version. `EventUpdat
 If the recovery lost the decline of an acknowledged effect, its cancelled id returned under a higher number. A controller that ignored that id delivered nothing, and the effect stayed assured without a warning.
 The model that wrote the fix above read this, and one that tested the fix reproduced it in process.
 
-The state file names the last change that it reflects. If the log lacks that change at a start, each acknowledged event that the file lacks or has as cancelled needs [an answer](openadr-unconfirmed-delivery.md).
-`EventUpdateTest.requiresAnAnswerForACancelledIdThatASiteRecoveryRestores` failed before that.
+The first fix inferred the recovery: the state file names the last change that it reflects, and the log lacked that change. That showed nothing if the state file was lost too, or if the recovered site had issued the effect of that change again.
 
-Argued: the log also lacks a change whose effect ended over a day ago, so an old state file can cause the same request. Nothing shows the loss if the state file is lost too, or if the recovered site has issued the effect of that last change again.
+The feed's cursor already has the number of site recoveries, so the state file now stores it. If the two differ at a start, each acknowledged event that the file lacks or has as cancelled needs [an answer](openadr-unconfirmed-delivery.md). A lost file counts as 0.
+`EventUpdateTest.requiresAnAnswerForACancelledIdThatASiteRecoveryRestores` has both cases. On real processes, a controller that ignored the id stayed assured after a lost file before this change, and expired after it. One that answered stayed assured.
+
+Argued cost: a site that was recovered long ago asks for these answers after each loss of the state file. The log does not tell an agent when the recovery was.

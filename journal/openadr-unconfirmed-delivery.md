@@ -16,10 +16,19 @@ The same holds for an [effect that moved to an unanswered event](openadr-unanswe
 The request waits for the effect's start, although an earlier one would have the same result. A pending expiry is in no view, so a restarted adapter would not know that it must cancel it. An expired one is in the pledge, and needs no state file.
 Since an answer reverses it, the expiry does not wait for three distributions, and so also covers a controller that has stopped polling.
 
+## After an optOut, and in a round of version 4
+
+The first fix kept the decline in two cases, and a model that was fixing the known issues reproduced the first in process.
+
+- **An `optOut` to a superseded version.** A controller accepted an extension, and its `optOut` to the earlier number arrived late. The effect in delivery was declined 45 s later. Its acknowledgement now expires instead.
+  `expiresAnEffectInDeliveryThatAnOptOutMayHaveCovered` shows that. My first version also dropped the doubt at the end of an unacknowledged effect, and the 300 random histories of `declinesEveryEffectOfAnOptOutWhateverHappensToTheFile` found refusals that were never logged.
+  An effect that ends without an expiry is therefore still declined, after its end. Argued cost: a controller that did refuse, and stays silent, causes a warning where it caused a notice and a standby call.
+- **A round of version 4.** The adapter asked for a round of version 5, but the expiry needs only a round of version 4 whose owner and home have since activated version 5. `ExpirySupport` now reads both from the status that each check fetches anyway.
+
 ## What still declines
 
-- A round of rules version 4 or earlier. Its home may not understand the expiry, and the power would stay assured without a warning.
-- A doubt that an `optOut` caused. The controller has refused something, and may never repeat that.
+An owner or a home of rules version 4 or earlier, or a round of version 3 or earlier. No fix exists in those rules: their only message that withdraws an acknowledgement is the decline, and a controller that delivers in silence sends the same polls as one that ignores the id.
+Never declining would leave the second one assured without a warning. The decline at least cancels the event, so the log and the controller agree.
 
 ## Tests
 
@@ -39,4 +48,6 @@ The expiry is now due 20 s before the effect's end at the latest, since the adap
 `expiresTheAcknowledgementOfAnEffectInDoubtThatEndsWithinTheTimeout` fails without that, with and without polls. On real processes, with a doubt from about 40 s before the end, the dependent got no warning before the change and got one after it.
 
 Argued cost: a doubt that arises in the last 20 s leaves the controller no time to answer, so even a healthy one can cause a warning, which its `optIn` clears.
-A doubt that arises in the last 15 s can still end unchecked if the controller sends nothing more.
+
+A doubt that arose in the last 15 s still ended unchecked if the controller sent nothing more, because each request checked before it raised its own doubts. The distribution, and the match of an `optOut`, now check again at once.
+If that write fails, the distribution is still sent, and the check is repeated a second later. `expiresAnAcknowledgementWithTheDistributionThatPutsItInDoubt` reproduced it. Cost: such a distribution waits for one block.

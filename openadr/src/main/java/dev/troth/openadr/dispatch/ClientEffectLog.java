@@ -28,6 +28,7 @@ import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.RecoveryCursor;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +58,6 @@ import org.slf4j.LoggerFactory;
 final class ClientEffectLog implements EffectLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientEffectLog.class);
     private static final int MAX_CONCURRENT_RESPONSES = 256;
-    private static final int EXPIRY_RULES_VERSION = 5;
     private static final int PAGE_SIZE = 1000;
     private static final int MAX_PLEDGE_PAGE_SIZE = 10_000;
 
@@ -73,7 +73,8 @@ final class ClientEffectLog implements EffectLog {
     private final Set<Change> history = new LinkedHashSet<>();
 
     private final Set<String> deferredIds = new HashSet<>();
-    private final Set<String> expirableIds = new HashSet<>();
+    private final Map<String, Integer> roundRulesVersionsById = new HashMap<>();
+    private final ExpirySupport expirySupport = new ExpirySupport();
     /** Only a response removes an id, because a read can precede the timer of an expiry that was just requested. */
     private final Set<String> expiredAcknowledgementIds = new HashSet<>();
     /** No event has one of these effects, so its decline changes no id. */
@@ -115,6 +116,7 @@ final class ClientEffectLog implements EffectLog {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAVAILABLE, status.getReplicaId() + " does not know the organization's time");
         }
+        expirySupport.recordStatus(status);
         Instant time = Instant.ofEpochMilli(Math.max(status.getClockTimeMillis(), status.getBlockTimeMillis()));
         clockOrigin = time.minusNanos(System.nanoTime());
         return time;
@@ -269,7 +271,14 @@ final class ClientEffectLog implements EffectLog {
 
     @Override
     public boolean canExpireAcknowledgement(String effectId) {
-        return expirableIds.contains(effectId);
+        CertifiedEffect effect = effectsById.get(effectId);
+        return effect != null
+                && expirySupport.supportsRound(effect.roundId(), roundRulesVersionsById.getOrDefault(effectId, 0));
+    }
+
+    @Override
+    public long getRecoveryCount() {
+        return RecoveryCursor.parse(cursor).recoveryCount();
     }
 
     @Override
@@ -400,9 +409,7 @@ final class ClientEffectLog implements EffectLog {
             CertifiedEffect certified = createCertifiedEffect(effect, round);
             effectsById.put(effect.getId(), certified);
             history.add(new Change(certified, false));
-            if (round.getRulesVersion() >= EXPIRY_RULES_VERSION) {
-                expirableIds.add(effect.getId());
-            }
+            roundRulesVersionsById.put(effect.getId(), round.getRulesVersion());
             if (effect.getLate()
                     && TrothClient.isDecided(round)
                     && certified.decidedAt().isBefore(certified.start())) {
@@ -551,7 +558,7 @@ final class ClientEffectLog implements EffectLog {
         effectsById.remove(effectId);
         responsesById.remove(effectId);
         deferredIds.remove(effectId);
-        expirableIds.remove(effectId);
+        roundRulesVersionsById.remove(effectId);
         expiredAcknowledgementIds.remove(effectId);
         otherProductIds.remove(effectId);
         withholdingCausesById.remove(effectId);

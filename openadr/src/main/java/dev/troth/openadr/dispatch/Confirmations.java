@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The effects that the VEN may not deliver, whatever response the log has. Their events are repeated under new numbers. An
  * answer removes the doubt. Without one, the acknowledgement expires, which warns and cancels nothing. The effect is declined
- * instead if an optOut may have covered it, or if its round has no expiry. Not thread-safe.
+ * instead if the rules have no expiry, or if an optOut may have covered it and it has ended without an expiry. Not thread-safe.
  */
 final class Confirmations {
     static final int MAX_ATTEMPT_COUNT = 3;
@@ -144,10 +144,15 @@ final class Confirmations {
                         event.id().equals(opt.eventId()) && event.modificationNumber() == opt.modificationNumber());
     }
 
-    /** Starts the timeout of each request that is new since the last call. {@code canExpire} takes an effect id. */
-    DueEffects listDueEffects(Instant now, Predicate<String> canExpire) {
-        Predicate<Request> expires = request -> request.cause != Cause.OPT_OUT
-                && canExpire.test(request.getEffect().id());
+    /** Starts the timeout of each request that is new since the last call. Both predicates take an effect id. */
+    DueEffects listDueEffects(Instant now, Predicate<String> canExpire, Predicate<String> hasExpired) {
+        // The organization ignores an expiry after the end, so only a decline can then record a refusal.
+        Predicate<Request> isUnrecordedRefusal = request -> request.cause == Cause.OPT_OUT
+                && !request.version.getEnd().isAfter(now)
+                && !hasExpired.test(request.getEffect().id());
+        Predicate<Request> expires = isUnrecordedRefusal
+                .negate()
+                .and(request -> canExpire.test(request.getEffect().id()));
         requestsByEffectId
                 .values()
                 .removeIf(request -> (request.cause == Cause.MOVED_EFFECT || expires.test(request))

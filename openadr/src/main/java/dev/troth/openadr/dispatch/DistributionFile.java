@@ -124,7 +124,8 @@ final class DistributionFile {
                         new Position(
                                 stored.getPosition(),
                                 Set.copyOf(stored.getUnorderedDeclinedIdsList()),
-                                Instant.ofEpochMilli(stored.getExpiryThresholdMillis())),
+                                Instant.ofEpochMilli(stored.getExpiryThresholdMillis()),
+                                stored.getRecoveryCount()),
                         new SignalFormat(
                                 stored.getProduct(),
                                 stored.getSignalSettings(),
@@ -160,6 +161,7 @@ final class DistributionFile {
                 .addAllUnorderedDeclinedIds(contents.position().unorderedDeclinedIds())
                 .setExpiryThresholdMillis(
                         Math.max(0, contents.position().expiryThreshold().toEpochMilli()))
+                .setRecoveryCount(contents.position().recoveryCount())
                 .addAllUnsentEffectIds(contents.unsentEffectIds())
                 .addAllRestoredEventIds(contents.restoredIds())
                 .setEventsReadAtMillis(contents.eventsReadAt().toEpochMilli())

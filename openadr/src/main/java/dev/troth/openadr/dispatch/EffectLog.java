@@ -66,7 +66,10 @@ interface EffectLog {
     /** Returns {@code changes} in the order in which they were logged. */
     List<EffectSnapshot.Change> readLogOrder(List<EffectSnapshot.Change> changes);
 
-    /** Returns whether the effect's round has a rules version in which an expired acknowledgement warns. */
+    /** Returns the number of the organization's site recoveries, as of the last snapshot. */
+    long getRecoveryCount();
+
+    /** Returns whether the rules versions of the effect's round, home and owner let an expired acknowledgement warn. */
     boolean canExpireAcknowledgement(String effectId);
 
     /** Makes the effect unassured until its next acknowledgement. Writes nothing unless it has an unexpired one. */

@@ -21,9 +21,14 @@ import java.util.stream.Stream;
  */
 record EffectSnapshot(
         List<Change> history, Instant lastExpiredEnd, Set<String> unorderedDeclinedIds, Set<String> deferredIds) {
-    /** Identifies the snapshot from which a distribution was derived. {@code changeKey} is empty for an empty history. */
-    record Position(String changeKey, Set<String> unorderedDeclinedIds, Instant expiryThreshold) {
-        static final Position START = new Position("", Set.of(), Instant.EPOCH);
+    /**
+     * Identifies the snapshot from which a distribution was derived.
+     *
+     * @param changeKey empty for an empty history
+     * @param recoveryCount the number of site recoveries that precede the snapshot
+     */
+    record Position(String changeKey, Set<String> unorderedDeclinedIds, Instant expiryThreshold, long recoveryCount) {
+        static final Position START = new Position("", Set.of(), Instant.EPOCH, 0);
     }
 
     /** The issue of an effect, or its decline. */
@@ -94,10 +99,11 @@ record EffectSnapshot(
     }
 
     /** {@code readTime} is the time for which this snapshot was read. */
-    Position getPosition(Instant readTime) {
+    Position getPosition(Instant readTime, long recoveryCount) {
         return new Position(
                 history.isEmpty() ? "" : history.getLast().getKey(),
                 unorderedDeclinedIds,
-                computeExpiryThreshold(readTime));
+                computeExpiryThreshold(readTime),
+                recoveryCount);
     }
 }

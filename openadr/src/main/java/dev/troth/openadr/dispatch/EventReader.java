@@ -82,7 +82,7 @@ final class EventReader {
         withheldEffects.recordRead(isFirstRead, read.time());
         isFirstRead = false;
         cancelWithheldEvents(snapshot, events, now);
-        return new CurrentEvents(events, existingIds, snapshot.getPosition(read.time()));
+        return new CurrentEvents(events, existingIds, snapshot.getPosition(read.time(), log.getRecoveryCount()));
     }
 
     /** An effect without an answer may still have been sent, if both that answer and the file were lost. */
@@ -137,15 +137,14 @@ final class EventReader {
      * recovery has lost, or, as release 0.4.0, for an extension over a decline.
      */
     private Set<String> listRestoredIds(LogRead read, Collection<Event> currentEvents, Instant now) {
-        Position position = sentEvents.getPosition();
-        boolean isPositionLost = !position.changeKey().isEmpty()
-                && log.getReplaySnapshot(Instant.MAX).findIndex(position) < 0;
+        boolean isAfterRecovery =
+                log.getRecoveryCount() != sentEvents.getPosition().recoveryCount();
         Set<String> releasedIds = Event.indexById(EventSchedule.listChainEvents(read.snapshot(), _ -> true, now))
                 .keySet();
         Set<String> ids = new HashSet<>();
         for (Event event : currentEvents) {
             Event sent = sentEvents.findEvent(event.id());
-            boolean mayHaveLostDecline = isPositionLost
+            boolean mayHaveLostDecline = isAfterRecovery
                     && (sent == null || sent.cancelled())
                     && event.effects().stream().anyMatch(effect -> log.isAnswered(effect.id()));
             boolean mayHaveBeenReplaced = sent == null

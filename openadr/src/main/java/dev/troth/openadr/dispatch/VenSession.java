@@ -405,6 +405,7 @@ public final class VenSession {
                 }
             }
             if (!matchOptOuts(read.snapshot(), log.readOptIns())) {
+                expireDueAcknowledgements();
                 return current;
             }
         }
@@ -424,16 +425,27 @@ public final class VenSession {
                 pendingOptOuts.remove(event);
             }
         }
-        Confirmations.DueEffects due;
-        synchronized (this) {
-            due = confirmations.listDueEffects(now, log::canExpireAcknowledgement);
-        }
+        Confirmations.DueEffects due = listDueEffects();
         declineEffects(due.toDecline(), ResponseReasons.UNCONFIRMED);
         synchronized (this) {
             confirmations.removeEffects(due.toDecline());
             storeState();
         }
         due.toExpire().forEach(effect -> log.expireAcknowledgement(effect.id()));
+    }
+
+    private synchronized Confirmations.DueEffects listDueEffects() {
+        return confirmations.listDueEffects(now, log::canExpireAcknowledgement, log::hasExpiredAcknowledgement);
+    }
+
+    /** A new doubt can concern an effect that ends before the next check. A failure must not delay a distribution. */
+    private void expireDueAcknowledgements() {
+        try {
+            listDueEffects().toExpire().forEach(effect -> log.expireAcknowledgement(effect.id()));
+        } catch (ApiException e) {
+            LOGGER.error("Cannot expire an acknowledgement, retrying: {}", e.getMessage());
+            idleCallCount = MAX_IDLE_CALL_COUNT;
+        }
     }
 
     /** Returns whether an unmatched optOut has become a pending one. */
@@ -465,7 +477,13 @@ public final class VenSession {
         return pendingOptOuts.firstEntry();
     }
 
-    private synchronized List<Event> createDistribution(CurrentEvents current) {
+    private List<Event> createDistribution(CurrentEvents current) {
+        List<Event> distribution = recordDistribution(current);
+        expireDueAcknowledgements();
+        return distribution;
+    }
+
+    private synchronized List<Event> recordDistribution(CurrentEvents current) {
         withheldEffects.requireNoHeldEffect(snapshotTime);
         List<Event> distribution = sentEvents.recordDistribution(current, withheldEffects.hasEffect(now), now);
         lastDistributionTime = now;

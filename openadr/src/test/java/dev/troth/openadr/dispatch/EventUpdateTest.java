@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of an event that the VEN has accepted. Its effect {@code a} has the minutes from 60 to 120. */
@@ -385,17 +386,29 @@ class EventUpdateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void requiresAnAnswerForACancelledIdThatASiteRecoveryRestores(boolean isCancellationAnswered) {
+    @CsvSource({"false,false,false", "true,false,false", "true,true,false", "true,false,true"})
+    void requiresAnAnswerForACancelledIdThatASiteRecoveryRestores(
+            boolean isCancellationAnswered, boolean isFileLost, boolean isLastEffectReissued) throws IOException {
         log.declineEffect("a");
         Event cancellation = session.distributeEvents().getFirst();
         if (isCancellationAnswered) {
             answerEvent(cancellation, true);
         }
+        if (isLastEffectReissued) {
+            log.addEffect("later", 10, 1000, 1060);
+            answerEvent(pollCurrentEvent(), true);
+        }
+        if (isFileLost) {
+            Files.delete(stateDirectory.resolve("pump.json"));
+        }
         log = new InMemoryEffectLog();
+        log.recoveryCount = 1;
         log.time = toInstant(10);
         log.addEffect("a", 40, 60, 120);
         log.recordResponse("a", EFFECT_RESPONSE_ACKNOWLEDGED, ResponseReasons.formatOpt(new Opt("a", 0, true)));
+        if (isLastEffectReissued) {
+            log.addEffect("later", 10, 1000, 1060);
+        }
         log.time = toInstant(20);
         session = createSession();
         assertThat(pollCurrentEvent().modificationNumber()).isGreaterThan(cancellation.modificationNumber());
@@ -405,6 +418,7 @@ class EventUpdateTest {
 
         assertThat(log.expiredAcknowledgementIds).containsExactly("a");
         answerEvent(pollCurrentEvent(), true);
+        session = createSession();
         pollUntil(toInstant(70));
         assertThat(log.expiredAcknowledgementIds).isEmpty();
     }
@@ -425,7 +439,7 @@ class EventUpdateTest {
         assertThat(log.expiredAcknowledgementIds).isEqualTo(isExtensionAnswered ? Set.of() : Set.of("a"));
     }
 
-    /** The round has rules version 4. The VEN delivers both effects, and stops answering. Expected: {@code b} is not declined. */
+    /** The owner or the home has rules version 4. The VEN delivers both effects, and stops answering. Expected: {@code b} is not declined. */
     @Test
     @Tag("known-issue")
     void declinesAnEffectInDeliveryIfItsRoundHasNoExpiry() throws IOException {
@@ -457,6 +471,37 @@ class EventUpdateTest {
         assertThat(log.expiredAcknowledgementIds).containsExactly("b");
         pollUntil(toInstant(130));
         assertThat(log.isDeclined("b")).isFalse();
+    }
+
+    @Test
+    void expiresAnAcknowledgementWithTheDistributionThatPutsItInDoubt() {
+        log.addEffect("b", 10, 110, 121);
+        log.recordResponse("b", EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        log.time = toInstant(121).minusSeconds(2);
+
+        var _ = session.distributeEvents();
+
+        assertThat(log.expiredAcknowledgementIds).containsExactly("b");
+    }
+
+    /** The VEN has accepted the extension, and an optOut to the earlier version arrives late. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_200, 2})
+    void expiresAnEffectInDeliveryThatAnOptOutMayHaveCovered(int remainingSeconds) {
+        log.addEffect("b", 10, 90, 150);
+        answerEvent(pollCurrentEvent(), true);
+        log.time = toInstant(120).minusSeconds(remainingSeconds);
+
+        Reply reply = session.recordOpts(session.receiveOpts(List.of(new Opt("a", 0, false))));
+
+        assertThat(reply.code()).isEqualTo(ResponseCode.OUT_OF_SEQUENCE);
+        if (remainingSeconds > Confirmations.ANSWER_TIMEOUT.toSeconds()) {
+            assertThat(log.expiredAcknowledgementIds).isEmpty();
+            pollUntil(log.time.plusSeconds(60));
+        }
+        assertThat(log.expiredAcknowledgementIds).contains("a");
+        pollUntil(toInstant(160));
+        assertThat(log.responses.values()).containsOnly(EFFECT_RESPONSE_ACKNOWLEDGED);
     }
 
     private void restartWithEffectInDoubt() throws IOException {

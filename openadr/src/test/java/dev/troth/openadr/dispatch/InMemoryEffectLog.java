@@ -37,6 +37,7 @@ final class InMemoryEffectLog implements EffectLog {
     final Set<String> expiredAcknowledgementIds = new HashSet<>();
     boolean supportsExpiry = true;
     boolean available = true;
+    long recoveryCount;
     private final Set<Change> history = new LinkedHashSet<>();
     private final Set<String> unorderedDeclinedIds = new HashSet<>();
     private final Set<Change> logOrder = new LinkedHashSet<>();
@@ -196,6 +197,11 @@ final class InMemoryEffectLog implements EffectLog {
                 .map(CertifiedEffect::id)
                 .filter(id -> !isAnswered(id))
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public long getRecoveryCount() {
+        return recoveryCount;
     }
 
     @Override

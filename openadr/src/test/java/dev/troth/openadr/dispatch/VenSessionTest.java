@@ -1040,15 +1040,20 @@ class VenSessionTest {
         assertThat(log.isDeclined("c")).isEqualTo(!optIn);
     }
 
-    @Test
-    void declinesAnEffectThatAnOptOutMayHaveCoveredIfItBeginsWithoutAnAnswer() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiresOrDeclinesAnEffectThatAnOptOutMayHaveCoveredIfItBeginsWithoutAnAnswer(boolean supportsExpiry)
+            throws IOException {
+        log.supportsExpiry = supportsExpiry;
         sendOptOutToTwoEffectsWithoutFile();
         session = createSession();
 
         runWithoutPollUntil(toInstant(209));
         assertThat(log.isDeclined("c")).isFalse();
+        assertThat(log.hasExpiredAcknowledgement("c")).isFalse();
         runWithoutPollUntil(toInstant(210).plusSeconds(VenSession.MAX_IDLE_CALL_COUNT));
-        assertThat(log.isDeclined("c")).isTrue();
+        assertThat(log.isDeclined("c")).isEqualTo(!supportsExpiry);
+        assertThat(log.hasExpiredAcknowledgement("c")).isEqualTo(supportsExpiry);
     }
 
     @ParameterizedTest
