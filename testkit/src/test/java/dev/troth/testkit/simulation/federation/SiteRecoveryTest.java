@@ -17,6 +17,7 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetResourceRequest;
@@ -28,6 +29,7 @@ import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.TransferResponse;
@@ -611,6 +613,9 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                 .hasMessageContaining("last site recovery");
         ListEffectsResponse page = call(survivor, listEffects(""));
         assertThat(page.getEffectsList()).extracting(Effect::getId).containsExactly("org-2:new");
+        assertRefused(survivor, declineEffect("org-2:new", effectCursor), ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
+        assertThat(call(survivor, listEffects(page.getNextCursor())).getNoticesList())
+                .isEmpty();
         String newRoundCursor = call(survivor, listRoundUpdates("now")).getNextCursor();
         issueLocalEffect(survivor, "later");
         survivor.beginOutage(SimulatedMachine::losePower).run();
@@ -623,6 +628,9 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                     .hasSize(2);
             assertRefused(replica, listEffects(effectCursor), ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
         }
+        assertThat(call(survivor, declineEffect("org-2:new", page.getNextCursor()))
+                        .getEffectResponse())
+                .isEqualTo(EffectResponse.EFFECT_RESPONSE_DECLINED);
     }
 
     @Test
@@ -791,6 +799,16 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         call(replica, openRound(name, 1, ofSeconds(5)));
         call(replica, submit("org-2:" + name, name, "org-2:plant"));
         simulation.runFor(ofSeconds(10));
+    }
+
+    private static Function<TrothService, CompletableFuture<Pledge>> declineEffect(String effectId, String ifCursor) {
+        return service -> service.respondToEffect(
+                ADMIN,
+                RespondToEffectRequest.newBuilder()
+                        .setEffectId(effectId)
+                        .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                        .setIfCursor(ifCursor)
+                        .build());
     }
 
     private static Function<TrothService, CompletableFuture<ListEffectsResponse>> listEffects(String after) {
