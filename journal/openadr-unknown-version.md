@@ -26,7 +26,7 @@ has no time of issue.
 ## Tests
 
 In `VenSessionTest`, `logsAnOptOutToAnExtendedEventAfterFileIsLost` and `logsNoAnswerForAnUnsentEffectAfterASecondStart` show the two faults.
-`requestsAnotherAnswerForAnEffectThatAnOptOutMayHaveCovered` and `declinesAnEffectThatAnOptOutMayHaveCoveredIfItBeginsWithoutAnAnswer` cover the uncertain effects.
+`requestsAnotherAnswerForAnEffectThatAnOptOutMayHaveCovered` and `expiresOrDeclinesAnEffectThatAnOptOutMayHaveCoveredIfItBeginsWithoutAnAnswer` cover the uncertain effects.
 `acceptsOnlyCurrentVersionAfterFileIsLost` had pinned the discarded `optOut`, and now makes the same assertions for an `optIn`.
 
 ## Cost

@@ -72,13 +72,19 @@ class ExampleAgentTest(unittest.TestCase):
         # No entry waits for a later page, however slow the machine is.
         self.enterContext(mock.patch("troth._reader._MAX_BATCH_MILLIS", TIMEOUT_SECONDS * 1000))
 
-    def respond_to_effect(self, effect_id: str, response: str, *_: str) -> dict[str, Any]:
+    def respond_to_effect(self, effect_id: str, response: str, *_: object, **__: str) -> dict[str, Any]:
         self.actions.append(f"{response} {effect_id}")
         return {}
 
     def run_agent(self, pages: Any) -> None:
         """`pages` is a function, or the list of the results that follow the empty list of active effects."""
-        self.client.list_effects.side_effect = pages if callable(pages) else [create_page(""), *pages]
+        script = mock.Mock(side_effect=pages if callable(pages) else [create_page(""), *pages])
+
+        def list_effects(*arguments: Any, **options: Any) -> Any:
+            # The read without a wait or options only checks the cursor before a decline, so it consumes no page.
+            return script(*arguments, **options) if options or len(arguments) > 2 else create_page("")
+
+        self.client.list_effects.side_effect = list_effects
         with self.assertRaisesRegex(SystemExit, "the script has ended"):
             agent.run_agent(self.client, self.client, "own:battery", self.cursor_file)
 
