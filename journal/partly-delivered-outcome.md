@@ -20,7 +20,7 @@ has the events to test it against. An effect at west is wrong in the first run, 
 Sending every owner's dispositions to every owner would change that. It shows all commitments to all, multiplies the outcome's bytes by the number of owners, and fails again if only
 the home's own plants got the outcome.
 
-## The fix
+## The first fix: conditions that name the member
 
 So the survivors can agree only that west does not deliver. From rules version 5, `Abandoned` without the outcome makes every leaf that names the sender false at its receiver.
 `LostConditions`, which finds what an organization's own declines have cancelled, then gives the `CONDITION_LOST` notice, or withholds an effect that becomes due later.
@@ -36,22 +36,57 @@ It costs one id in the round's row for each abandoning member, and one solve of 
 The first attempt gave no notice at all: `Selection.solve` returns at once if no member is removed, and an abandonment removes none of the receiver's.
 That run failed three cases of `PartialOutcomeTest`, and the checker's new rule failed three of `RandomRetirementTest`.
 
-## What stays open
+That left three cases, each with an expected failure: west reported `ABANDONED` beside east's outcome; a total, the target or a third member's pledge got only a warning;
+and so did an `any_of` whose other alternative was never committed, which a model that tested the fix saw on real processes.
 
-| Case | Why | Expected failure in `PartialOutcomeTest` |
-| --- | --- | --- |
-| West reports `ABANDONED` while east reports the outcome | Possible, and not built: see below | `reportsAbandonedAlthoughAnotherMemberHasTheOutcome` |
-| A condition on a total, or the target | The two runs above look the same to east, and the total holds in one. A notice would stop a plant wrongly, so it gets the warning | `onlyWarnsAnEffectThatNeedsTheAbandoningMemberThroughATotalOrAThirdMember` |
-| North's condition names east's pledge, which named west's | East's notice is not a cancellation until its agent declines, and a decline goes only to the home. Members would have to report declines to each other. Not built | The same |
-| An `any_of` names west's pledge and a third member's that was never committed | A model that tested the fix saw this on real processes. The outcome lists the false leaves, but east keeps them only for deferred effects, so that leaf counts as true. Storing them for each round was not tried. The history checker assumes the same | `onlyWarnsAnEffectWhoseOtherAlternativeWasNeverCommitted` |
+## Forwarding the outcome
 
-A member that has the outcome, and abandons only deferred effects or standby, does not say which. Their dependents also get only the warning.
+East cannot repeat the summary in a message of its own, because clients reject a `FINALIZED` or `ABORTED` without the home's certificate. So it sends the home's receipt.
 
-**Forwarding the outcome** was designed against the code, and not built:
+1. West sends `OutcomeRequest` when it abandons the round. `Abandoned` could not serve: a member without pledges sends none.
+2. East stores the request in the round's row. Once it also has the outcome, a row of `UNFORWARDED_OUTCOME` lists the round in each block's output.
+3. East's state has only the receipt's location. Its leader's `OutcomeForwarder` reads the archive and submits `ForwardOutcome`. The request stays until that executes, which covers restarts.
+4. West verifies the receipt, logs `outcome_learned`, and keeps the location of the forwarding message. The API unwraps the home's receipt from it. West can then forward it too.
 
-- East cannot just repeat the summary in a message of its own. West would release holds on east's word that the round aborted, which counts their kW twice if east lies.
-- So east must send the home's receipt. Its state machine does not have it, so east's leader would read the archive and propose it as an input, and west would verify it against the home's key history.
-- West would have to store that receipt, because its view of a round cites a message in its own log, and clients reject a `FINALIZED` or `ABORTED` without the home's certificate. Bundles and both audits would need the same second source.
-- West has certified `ABANDONED` by then, which is a final status for clients and the round feed.
+The earlier design expected a second source of outcomes in clients, bundles and both audits. Little of that was needed. No released client compares the receiver of an outcome's receipt, and the pledges still follow the
+abandonment, so a bundle is unchanged. `cross-check` and the history index read the new event.
 
-For a finalized round it would change the reported status and no effect. For an aborted one it would also free west's holds.
+`ABANDONED` is no longer the last status: the round feed can have a third entry, and a call that waits for the outcome returns `ABANDONED` first. Delaying that status until every member has answered
+would make a retirement wait for an unreachable member. A forwarded abort frees no hold. That would be safe, but needs a new transition for consumed capacity in the escrow and both audits.
+
+## The remaining notices
+
+The home's `Notice` is a fixed point over all pledges. `LossReports` computes it in parts: each member reports its lost pledges, and solves its own conditions against the others' reports. Losses only grow, so it ends.
+
+- West reports the most that can have been committed: its firm pledges, and its shared ones up to their grants.
+- A receiver stores sums, the zones that its conditions read, and a bit for each of its own leaves. It stores no name. A report of more than 4,096 pledges omits the names, and then ends every leaf that names its sender.
+- A round keeps its `ConditionInputs`, which have the leaves that were false at the decision. That alone did not fix the `any_of`: a home sent no inputs to an owner with one committed pledge. In a round of version 5 it does.
+- The first attempt evaluated only issued effects. A deferred effect that had lost its condition then still counted toward the other members' totals.
+
+### What the lower bound costs
+
+The two runs above look the same to east, and a total holds in only one. Either a plant whose condition is false gets no notice, or one whose condition holds gets one. The first is a half-executed round, so the rule takes the second.
+The bound is exact unless one of these applies:
+
+| Case | Why |
+| --- | --- |
+| The home did not commit all that west offered | Nobody else knows which part |
+| A `Notice` of the home had already counted a reported loss | It is subtracted twice. The smaller of the two totals would miss a decline of the home's own plant |
+| A condition reads a zone that lost kW, and in which its owner has no committed pledge | The inputs lack that zone's total, so the leaf counts as false |
+
+Two rules contain the damage. The bound applies only while the home is unreachable, since a reachable home has the exact amounts and can call standby. And an effect that ends on it is also declined.
+Otherwise a home that returns would count it, and give its dependents no notice.
+
+A report has the resource's current zone, which differs from the offer's if an admin has changed it since. A member that has not retired the home and lacks the outcome reports nothing, so its dependents have only the warning until it does.
+
+### After the window
+
+A model suspected that an abandonment's notice can arrive after the window's end. It can: no timeout retires a home, so the notice follows an admin's command. The warning `HOME_UNREACHABLE` precedes it, and the
+late notice of a named pledge is true, like the home's after an expiry. The lower bound is different, because its decline would deny a delivery. So no report is sent or used after the window's end.
+
+## Tests and costs
+
+`PartialOutcomeTest` has each case with its exact threshold. `ForwardedOutcomeTest` runs simulated replicas through a power loss of both survivors. The history checker requires the outcome at each member that asked one that has it.
+It also solves the round with the home's own data, without the reported pledges, and requires each notice that follows.
+
+An abandonment now sends up to two more messages to each member for each round, and each member that has the outcome answers with a receipt. The requester verifies one. A round's row keeps its inputs, at most 256 bytes for each own pledge. None of this was measured.

@@ -35,6 +35,9 @@ def check_dispatch_outcomes(history: DispatchHistory) -> Iterator[str]:
             elif first == "STANDBY":
                 allowed |= set() if entry.get("final") else {("STANDBY", None)}
                 allowed |= {("ABANDONED", None)} if is_retired else set()
+            if is_retired and entry["organization"] in view.get("abandoned_by", []):
+                # Another member forwarded the outcome, which lists no pledge of this one.
+                allowed = {("ABANDONED", None)}
             if (reported := (pledge.get("disposition"), pledge.get("committed_kw"))) not in allowed:
                 yield f"{entry['organization']} reported {reported} for {pledge['id']}, expected one of {allowed}"
 
@@ -95,16 +98,17 @@ def find_unreported_abandonments(history: DispatchHistory, log: RoundLog) -> Ite
 
 
 def check_retirements(history: DispatchHistory) -> Iterator[str]:
-    """Only a retirement abandons a round or cancels an effect as RETIRED. That is final, and holds stay consumed."""
+    """Only a retirement abandons a round or cancels an effect as RETIRED. No outcome precedes that, and holds stay consumed."""
 
     def is_retired(entry: dict, other_id: str) -> bool:
         return history.get_retirement_time(entry["organization"], other_id) < entry["received_at"]
 
     views = group_by(history.get_successes("read_round"), lambda each: (each["round"], each["organization"]))
     for (round_id, organization_id), entries in views.items():
-        statuses = {each["response"]["status"] for each in entries}
-        if "ABANDONED" in statuses and statuses & {"FINALIZED", "ABORTED"}:
-            yield f"{organization_id} reported {sorted(statuses)} for {round_id}"
+        decided_time = min((each["received_at"] for each in entries if is_decided(each)), default=math.inf)
+        for entry in (each for each in entries if each["response"]["status"] == "ABANDONED"):
+            if entry["sent_at"] > decided_time and not entry.get("stale"):
+                yield f"{organization_id} reported ABANDONED for {round_id} after its outcome"
     for entry in history.get_entries("read_round", "read_pledge", "submit_pledge"):
         view = entry["response"]
         is_abandoned = "ABANDONED" in (view.get("status"), view.get("disposition"))

@@ -2,7 +2,9 @@ package dev.troth.checker;
 
 import dev.troth.proto.Condition;
 import dev.troth.proto.Disposition;
+import dev.troth.proto.NoticeReason;
 import dev.troth.protocol.Identifiers;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Compares what a home decided with what its disconnected participants did. Work due by {@code settledByMillis} must be complete. */
-record AbandonmentChecker(FederationModel federation, long settledByMillis, Violations violations) {
+record AbandonmentChecker(FederationModel federation, FeedChecker feeds, long settledByMillis, Violations violations) {
     void checkRound(RoundModel round) {
         Map<LocalClaim, Long> committedKwByClaim = new HashMap<>();
         Set<String> abandoningIds = new HashSet<>();
@@ -40,7 +42,64 @@ record AbandonmentChecker(FederationModel federation, long settledByMillis, Viol
         abandoningIds.forEach(abandoningId -> checkWarned(round, abandoningId));
         if (!abandoningIds.isEmpty()) {
             round.pledges.forEach(pledge -> checkNotified(round, pledge));
-            round.releaseSolver();
+        }
+        for (String memberId : round.audience) {
+            Participation member = federation.findParticipation(memberId, round.id);
+            if (member != null) {
+                checkForwarded(round, memberId, member);
+                checkReportedLosses(round, memberId, member.abandonment);
+            }
+        }
+        round.releaseSolver();
+    }
+
+    /** Promise 1: whoever has asked a member that has the outcome gets it. */
+    private void checkForwarded(RoundModel round, String memberId, Participation member) {
+        if (member.findHomeOutcome() == null || member.abandonment.lastRequestOrOutcomeMillis > settledByMillis) {
+            return;
+        }
+        for (String requesterId : member.abandonment.requesterIds) {
+            Participation requester = federation.findParticipation(requesterId, round.id);
+            if (requester != null
+                    && requester.findHomeOutcome() == null
+                    && !federation.areDisconnected(memberId, requesterId)) {
+                violations.add(
+                        Check.ONE_OUTCOME, "%s lacks the outcome of %s, which %s has", requesterId, round.id, memberId);
+            }
+        }
+    }
+
+    /** Solves with the home's amounts and conditions, without the pledges that the member knew as lost. */
+    private void checkReportedLosses(RoundModel round, String memberId, AbandonmentModel member) {
+        if (member.evaluationHeights.isEmpty() || !member.hasConditionInputs) {
+            return;
+        }
+        long height = member.evaluationHeights.last();
+        Predicate<HomePledge> isReportedLost = member.matchReportedLosses(height);
+        RoundSolver solver = round.getSolver();
+        BitSet holding = solver.solveCalled(pledge -> {
+            LocalPledge own =
+                    pledge.organizationId.equals(memberId) ? federation.findLocalPledge(memberId, pledge.name) : null;
+            return own == null ? !isReportedLost.test(pledge) : !own.hasEndedBy(height);
+        });
+        boolean missesTarget = solver.sumCalledKw(holding) < round.terms.getTargetKw();
+        for (HomePledge pledge : round.pledges) {
+            LocalPledge own =
+                    pledge.organizationId.equals(memberId) ? federation.findLocalPledge(memberId, pledge.name) : null;
+            if (own == null || !own.effectIssued || own.effectHeight > height) {
+                continue;
+            }
+            Set<NoticeReason> notices = feeds.findNotices(memberId, own);
+            boolean hasEnded = own.isCancelled() || own.invalidatedHeight != 0;
+            boolean lacksTargetNotice =
+                    missesTarget && notices != null && !notices.contains(NoticeReason.NOTICE_REASON_TARGET_LOST);
+            if (!hasEnded && (!holding.get(pledge.number - 1) || lacksTargetNotice)) {
+                violations.add(
+                        Check.RETIREMENT,
+                        "%s got no notice, although the reported losses of %s end its condition or the target",
+                        pledge.getId(),
+                        round.id);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import static dev.troth.checker.Check.SETTLEMENT;
 import static dev.troth.checker.Check.WARNINGS;
 
 import dev.troth.proto.Disposition;
+import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.Vote;
@@ -100,7 +101,7 @@ final class AgreementChecker {
         Map<OwnerBlock, Set<HomePledge>> lostByBlock = new LinkedHashMap<>();
         for (HomePledge pledge : round.pledges) {
             LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
-            if (local != null && local.isInvalidatedWithoutNotice()) {
+            if (local != null && local.isInvalidatedWithoutNotice() && !isDeclinedAsUnproven(pledge, local)) {
                 lostByBlock
                         .computeIfAbsent(
                                 new OwnerBlock(pledge.organizationId, local.invalidatedHeight),
@@ -127,6 +128,14 @@ final class AgreementChecker {
                 }
             }
         });
+    }
+
+    /** Without the home, an owner ends an effect on a lower bound. It must then decline it, which the home counts too. */
+    private boolean isDeclinedAsUnproven(HomePledge pledge, LocalPledge local) {
+        Participation participation = federation.findParticipation(pledge.organizationId, local.roundId);
+        return participation != null
+                && local.cancelledHeight == local.invalidatedHeight
+                && participation.abandonment.evaluationHeights.contains(local.invalidatedHeight);
     }
 
     /** No organization issues an effect whose condition is false without the pledges that it declined in earlier blocks. */
@@ -255,6 +264,7 @@ final class AgreementChecker {
         }
         if (local.withheldAtMillis != 0
                 && local.withheldAtMillis <= settledByMillis
+                && !isDeclinedAsUnproven(pledge, local)
                 && !pledge.lost
                 && (!pledge.cancelled
                         || round.getSolver()
@@ -273,6 +283,7 @@ final class AgreementChecker {
 
     private void checkParticipation(String organizationId, Participation participation) {
         RoundModel round = federation.findRound(participation.roundId);
+        OutcomeSummary outcome = participation.findHomeOutcome();
         if (round == null || !Terms.areEquivalent(round.terms, participation.terms)) {
             violations.add(
                     Check.DURABILITY,
@@ -282,14 +293,12 @@ final class AgreementChecker {
         } else if (!participation.version.equals(round.version)) {
             violations.add(
                     RULES_VERSION, "%s executes %s with another version than its home", organizationId, round.id);
-        } else if (participation.outcome != null
-                && !participation.isAbandoned()
-                && !participation.outcome.equals(round.outcome)) {
+        } else if (outcome != null && !outcome.equals(round.outcome)) {
             violations.add(
                     ONE_OUTCOME,
                     "%s applied %s for %s, but its home logged %s",
                     organizationId,
-                    Terms.describe(participation.outcome),
+                    Terms.describe(outcome),
                     round.id,
                     Terms.describe(round.outcome));
         }

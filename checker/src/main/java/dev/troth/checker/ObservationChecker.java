@@ -235,7 +235,10 @@ final class ObservationChecker {
         if (participation != null && participation.isAbandoned() && reported.equals(participation.outcome)) {
             return;
         }
-        if (round == null || round.outcome == null || participation == null || participation.outcome == null) {
+        if (round == null
+                || round.outcome == null
+                || participation == null
+                || participation.findHomeOutcome() == null) {
             violations.add(DURABILITY, "the outcome of %s that %s reported is not logged", roundId, organizationId);
         } else if (!reported.equals(round.outcome)) {
             violations.add(

@@ -205,7 +205,8 @@ final class OrganizationModel {
         };
     }
 
-    private void applyParticipationEvent(String roundId, ParticipationEvent event, BlockContext block) {
+    private void applyParticipationEvent(String roundId, ParticipationEvent event, BlockContext block)
+            throws InvalidProtocolBufferException {
         Participation participation = participations.get(roundId);
         if (event.hasAnnounced()) {
             RulesVersion version = RulesVersion.decode(event.getRulesVersion());
@@ -256,6 +257,9 @@ final class OrganizationModel {
                         roundId);
             }
             participation.updateWarningReasons(block.getHeight());
+        }
+        if (participation != null) {
+            participation.abandonment.applyEvent(participation, event, block, violations);
         }
     }
 

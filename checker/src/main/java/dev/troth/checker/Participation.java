@@ -42,6 +42,8 @@ final class Participation {
     /** For each of {@link #abandonedBy} whose message a block of version 5 or later delivered: that block's height. */
     final Map<String, Long> abandonmentHeights = new HashMap<>();
 
+    final AbandonmentModel abandonment = new AbandonmentModel();
+
     final long announcedMillis;
 
     /** The {@code assured_kw} and the unconfirmed organizations that each change of the feed's warnings must have. */
@@ -119,6 +121,12 @@ final class Participation {
 
     boolean isAbandoned() {
         return outcome != null && outcome.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED;
+    }
+
+    /** Returns the home's outcome, whether the home or another member delivered it. */
+    @Nullable
+    OutcomeSummary findHomeOutcome() {
+        return isAbandoned() ? abandonment.learnedOutcome : outcome;
     }
 
     boolean missesTarget() {

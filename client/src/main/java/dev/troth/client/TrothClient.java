@@ -251,7 +251,7 @@ public final class TrothClient implements AutoCloseable {
                 Thread::startVirtualThread);
     }
 
-    /** Returns whether the status is final. ABANDONED is, although the outcome is then unknown. */
+    /** Returns whether the round awaits its home no longer. After ABANDONED, only another member can supply the outcome. */
     public static boolean isDecided(Round round) {
         return round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
                 || round.getStatus() == RoundStatus.ROUND_STATUS_FINALIZED

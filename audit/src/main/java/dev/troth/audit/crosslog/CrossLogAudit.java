@@ -66,6 +66,7 @@ public final class CrossLogAudit {
             entry.log().homeRounds.forEach((roundId, round) -> checkRoundOfHome(roundId, round));
             new DeclineAudit(entries, entry, violations).checkRounds();
             entry.log().appliedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
+            entry.log().learnedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
             entry.log().pledges.forEach((pledgeId, pledge) -> checkPledgeOfOwner(entry, pledgeId, pledge));
         }
         List<String> missingIds = federation.getOrganizationsList().stream()

@@ -86,6 +86,9 @@ public final class OrganizationLog {
 
     final Set<String> abandonedRoundIds = new HashSet<>();
 
+    /** The outcomes that other members forwarded for abandoned rounds, by round id. */
+    final Map<String, OutcomeSummary> learnedOutcomes = new LinkedHashMap<>();
+
     /** By organization, possibly this one: the height of the block that retired it. Later messages are discarded. */
     final Map<String, Long> retirementHeights = new HashMap<>();
 
@@ -177,6 +180,17 @@ public final class OrganizationLog {
                     || abandonedRoundIds.contains(actorId)) {
                 violations.add(new Violation(
                         Promise.ONE_OUTCOME, organizationId + " applied two outcomes of round " + actorId));
+            }
+        } else if (event.getParticipation().hasOutcomeLearned()) {
+            if (learnedOutcomes.put(
+                                    actorId,
+                                    event.getParticipation().getOutcomeLearned().getSummary())
+                            != null
+                    || !abandonedRoundIds.contains(actorId)) {
+                violations.add(new Violation(
+                        Promise.ONE_OUTCOME,
+                        organizationId + " took a forwarded outcome of round " + actorId
+                                + " twice, or without abandoning the round"));
             }
         } else if (event.hasEscrow()) {
             addEscrowEvent(event);

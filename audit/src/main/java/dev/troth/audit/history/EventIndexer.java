@@ -2,6 +2,7 @@ package dev.troth.audit.history;
 
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
+import dev.troth.core.view.RoundUpdates;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.EscrowEvent;
@@ -13,6 +14,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
+import java.util.Objects;
 
 /** Applies a log's events to the tables of {@code schema.sql}. */
 record EventIndexer(Database database, String organizationId) {
@@ -42,8 +44,8 @@ record EventIndexer(Database database, String organizationId) {
     private void applyParticipationEvent(String roundId, ParticipationEvent event) {
         switch (event.getKindCase()) {
             case ANNOUNCED -> insertRound(roundId, event.getAnnounced());
-            case OUTCOME_APPLIED -> {
-                OutcomeSummary outcome = event.getOutcomeApplied();
+            case OUTCOME_APPLIED, OUTCOME_LEARNED -> {
+                OutcomeSummary outcome = Objects.requireNonNull(RoundUpdates.findOutcome(event));
                 database.execute(
                         "UPDATE rounds SET status = ?, committed_kw = ?, abort_reason = ?, decided_at_millis = ?"
                                 + " WHERE round_id = ?",

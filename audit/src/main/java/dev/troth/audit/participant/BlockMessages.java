@@ -64,7 +64,15 @@ public final class BlockMessages {
                         VALIDITY_REPORT,
                         DELIVERY_REPORT -> TO_HOME;
                 case ABANDONED -> ABANDONMENT;
-                case CONTROL, PROBE, PROBE_ANSWER, PARTICIPANT_RETIRED, ADMITTED, KIND_NOT_SET -> NO_ROUND;
+                case CONTROL,
+                        PROBE,
+                        PROBE_ANSWER,
+                        PARTICIPANT_RETIRED,
+                        ADMITTED,
+                        LOSS_REPORT,
+                        OUTCOME_REQUEST,
+                        FORWARDED_OUTCOME,
+                        KIND_NOT_SET -> NO_ROUND;
             };
         }
     }

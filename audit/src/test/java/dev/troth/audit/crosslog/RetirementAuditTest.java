@@ -58,6 +58,22 @@ class RetirementAuditTest extends AuditScenario {
     }
 
     @Test
+    void findsAForwardedOutcomeThatTheHomeDidNotLog() throws Exception {
+        faults.put("b", event -> {
+            if (event.getEscrow().hasAbandoned()
+                    && event.getEscrow().getPledgeName().equals("unanswered")) {
+                event.setActorId(RetirementHistory.ABANDONED_ROUND)
+                        .getParticipationBuilder()
+                        .getOutcomeLearnedBuilder()
+                        .getSummaryBuilder()
+                        .setStatus(RoundStatus.ROUND_STATUS_ABORTED);
+            }
+        });
+
+        assertViolation(Promise.ONE_OUTCOME, "applied an outcome of round a:abandoned that its home did not log");
+    }
+
+    @Test
     void findsAReleasedHold() throws Exception {
         faults.put("b", event -> {
             if (event.getEscrow().hasAbandoned()) {

@@ -80,6 +80,12 @@ public final class StoredTimers {
         return timersByRound.get(roundId);
     }
 
+    /** Returns the first {@code maxCount} timers. */
+    public List<Timer> listFirst(int maxCount) {
+        sortTimers();
+        return timers.stream().limit(maxCount).toList();
+    }
+
     public boolean isEmpty() {
         return timersByRound.isEmpty();
     }

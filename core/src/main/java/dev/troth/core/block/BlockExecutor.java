@@ -73,7 +73,14 @@ public final class BlockExecutor {
         List<Delivery> deliveries = verified.listAcceptedSlices().stream()
                 .map(SliceVerdict.Accepted::delivery)
                 .toList();
-        return new PreparedBlock(verified, machine.prepare(height, verified.block(), deliveries, storedHeight));
+        return new PreparedBlock(
+                verified,
+                machine.prepare(
+                        height,
+                        verified.block(),
+                        deliveries,
+                        verified.inboxState().getFederation(),
+                        storedHeight));
     }
 
     public ExecutedBlock execute(PreparedBlock block) {

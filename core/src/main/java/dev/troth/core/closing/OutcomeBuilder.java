@@ -103,16 +103,18 @@ public final class OutcomeBuilder {
                 DispositionDetail.newBuilder().addAllTakenBy(Holders.limitList(takerIds, takenCount++)));
     }
 
-    /** An owner with one committed pledge needs none, because its decline leaves it no effect to withhold. */
+    /** Without loss reports, an owner with one committed pledge needs none, because its decline leaves it no effect to withhold. */
     public void addConditionInputs(Selection selection, PeerRules peerRules) {
         if (!selection.hasConditions()) {
             return;
         }
         ClosingPledges pledges = round.getPledges();
         BitSet members = selection.getMembers();
-        int[] memberCounts = new int[pledges.getOwners().length()];
-        members.stream().forEach(index -> memberCounts[pledges.getOwnerIndex(index)]++);
-        members.and(pledges.selectByOwner(ownerIndex -> memberCounts[ownerIndex] > 1));
+        if (!round.getRules().has(Feature.LOSS_REPORTS)) {
+            int[] memberCounts = new int[pledges.getOwners().length()];
+            members.stream().forEach(index -> memberCounts[pledges.getOwnerIndex(index)]++);
+            members.and(pledges.selectByOwner(ownerIndex -> memberCounts[ownerIndex] > 1));
+        }
         selection.computeConditionInputs(members, pledges::getOwnerIndex).forEach((ownerIndex, inputs) -> {
             String ownerId = round.getOrganizationId(ownerIndex);
             if (peerRules.getCommonRules(ownerId).has(Feature.CONDITION_INPUTS)) {

@@ -14,6 +14,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.core.wire.WireBody;
+import dev.troth.proto.DeclineCause;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.GrantReport;
@@ -36,6 +37,7 @@ import java.util.function.Predicate;
 /** Records the events of resources: it logs each, has its actor apply it, and derives the indexes, messages and output. */
 final class EscrowRecorder {
     private final EventLog log;
+    private final Streams streams;
     private final Resources resources;
     private final ParticipationHost participations;
     private final ActorTable<Participation> rounds;
@@ -57,6 +59,7 @@ final class EscrowRecorder {
             PledgeIndexes indexes,
             List<Participation> liveRounds) {
         this.log = log;
+        this.streams = streams;
         this.resources = resources;
         this.participations = participations;
         this.indexes = indexes;
@@ -233,7 +236,7 @@ final class EscrowRecorder {
                 && !round.getHomeId().equals(Identifiers.getOrganizationId(pledge.getResourceId()));
     }
 
-    private void recordLostDependents(Participation round) {
+    void recordLostDependents(Participation round) {
         Effects effects = new Effects(round, round.getRemainingKw());
         effects.addLostDependents();
         recordChanges(round, effects.getChanges());
@@ -260,7 +263,7 @@ final class EscrowRecorder {
         return pledge;
     }
 
-    private void recordChanges(Participation round, List<PledgeChange> changes) {
+    void recordChanges(Participation round, List<PledgeChange> changes) {
         long cancelledKw = 0;
         for (PledgeChange change : changes) {
             recordEvent(round, change.pledge(), change.event());
@@ -332,9 +335,20 @@ final class EscrowRecorder {
             case PledgeEvent.LockStateChanged(LockChanged change)
             when change.getState() == LOCK_STATE_QUEUED -> locks.addRequestAllowance();
             case PledgeEvent.Issued(long kw, boolean late) -> addEffect(round, pledge, kw, late);
-            case PledgeEvent.Noticed(NoticeIssued notice) -> output.notices().add(pledge.describeNotice(notice));
+            case PledgeEvent.Noticed(NoticeIssued notice) -> {
+                output.notices().add(pledge.describeNotice(notice));
+                if (round.isPartlyAbandoned() || isDeclinedForRetirement(round, pledge)) {
+                    participations.getChangedLosses().add(round);
+                }
+            }
             default -> {}
         }
+    }
+
+    /** Returns whether this organization's own retirement of the home has cancelled {@code pledge}. */
+    private boolean isDeclinedForRetirement(Participation round, OwnPledge pledge) {
+        return streams.isRetired(round.getHomeId())
+                && pledge.getDetails().getDeclineCause() == DeclineCause.DECLINE_CAUSE_RETIRED;
     }
 
     private void addEffect(Participation round, OwnPledge pledge, long kw, boolean late) {

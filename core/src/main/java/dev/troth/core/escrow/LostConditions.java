@@ -4,11 +4,14 @@ import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ConditionInputs;
+import dev.troth.proto.PeerLosses;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the committed pledges whose conditions this organization's own declines, or other members' abandonments, have made
@@ -34,7 +37,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             ConditionInputs inputs,
             Predicate<OwnPledge> isDeclined) {
         if (round.getTerms().getStandbyKw() == 0) {
-            return solve(round, accepted, committedKw, totalKw, inputs, isDeclined);
+            return solve(round, accepted, committedKw, totalKw, inputs, isDeclined, null);
         }
         // A call may restore a condition, so only one that is false whatever the home calls is lost.
         long[] possibleKw = IntStream.range(0, accepted.size())
@@ -53,7 +56,23 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
                 position -> possibleKw[position],
                 2 * Limits.MAX_TOTAL_KW,
                 ConditionInputs.getDefaultInstance(),
-                isDeclined);
+                isDeclined,
+                null);
+    }
+
+    /**
+     * Finds the pledges whose conditions cannot be shown to hold without the home: no standby is called, and all that the
+     * members have reported is lost. {@code maxRemainingKw} is then a lower bound.
+     */
+    static LostConditions findUnsupported(Participation round, List<OwnPledge> accepted) {
+        return solve(
+                round,
+                accepted,
+                position -> accepted.get(position).getCommittedKw(),
+                round.getRemainingKw() - round.getPeerLosses().getKw(),
+                round.getRetainedConditionInputs(),
+                pledge -> pledge.isDeclined() || pledge.isExpired(),
+                round.getPeerLosses());
     }
 
     private static LostConditions solve(
@@ -62,7 +81,8 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             IntToLongFunction committedKw,
             long totalKw,
             ConditionInputs inputs,
-            Predicate<OwnPledge> isDeclined) {
+            Predicate<OwnPledge> isDeclined,
+            @Nullable PeerLosses losses) {
         BitSet delivering = new BitSet();
         boolean hasDecline = false;
         long ownKw = 0;
@@ -75,7 +95,9 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             }
         }
         BitSet lost = new BitSet();
-        if (!hasDecline && round.getAbandonedWithoutOutcomeBy().isEmpty()) {
+        if (!hasDecline
+                && losses == null
+                && round.getAbandonedWithoutOutcomeBy().isEmpty()) {
             return new LostConditions(lost, totalKw);
         }
         int othersPosition = accepted.size();
@@ -84,7 +106,13 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
         Selection selection = Solver.compile(
                         round.getTerms(),
                         round.getRules(),
-                        new OwnConditions(round, accepted, committedKw, othersKw, inputs))
+                        new OwnConditions(
+                                round,
+                                accepted,
+                                committedKw,
+                                othersKw,
+                                inputs,
+                                Objects.requireNonNullElse(losses, PeerLosses.getDefaultInstance())))
                 .restoreSelection(
                         othersPosition + 1,
                         position -> position == othersPosition ? othersKw : committedKw.applyAsLong(position));

@@ -7,6 +7,7 @@ import dev.troth.core.clearing.Conditions;
 import dev.troth.proto.CommittedZone;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionInputs;
+import dev.troth.proto.PeerLosses;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.AbstractList;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 /**
  * One organization's pledges in a finalized round, with conditions that need no pledge of another organization. The last
  * candidate stands for the total of the others. A leaf about them that the outcome's inputs omit counts as true, unless it
- * names a member that has abandoned the round without its outcome.
+ * names a member that has abandoned the round without its outcome, or the given losses of other members make it false.
  */
 final class OwnConditions extends AbstractList<Candidate> {
     /** A pledge counts itself, so this always holds. */
@@ -37,6 +38,7 @@ final class OwnConditions extends AbstractList<Candidate> {
     private final Set<String> abandoningIds;
     private final List<OwnPledge> accepted;
     private final Map<Integer, ByteString> falseLeavesByNumber = new HashMap<>();
+    private final Map<Integer, ByteString> lostLeavesByIndex = new HashMap<>();
     private final Map<Integer, String> zonesByNumber = new HashMap<>();
     private final Map<String, Long> othersKwByZone = new HashMap<>();
     /** The committed resources that no candidate has. It meets every threshold if the count is unknown. */
@@ -48,7 +50,8 @@ final class OwnConditions extends AbstractList<Candidate> {
             List<OwnPledge> accepted,
             IntToLongFunction committedKw,
             long othersKw,
-            ConditionInputs inputs) {
+            ConditionInputs inputs,
+            PeerLosses losses) {
         product = round.getProduct();
         abandoningIds = Set.copyOf(round.getAbandonedWithoutOutcomeBy());
         this.accepted = accepted;
@@ -67,9 +70,20 @@ final class OwnConditions extends AbstractList<Candidate> {
                 othersKwByZone.computeIfPresent(getZone(pledge), (_, zoneKw) -> zoneKw - kw);
             }
         }
-        omittedResourceCount = inputs.getParticipantCount() == 0
+        losses.getFalseLeavesList().forEach(leaves -> lostLeavesByIndex.put(leaves.getNumber(), leaves.getPositions()));
+        // The inputs omit the total of a zone to which this organization adds nothing, so none of it is proven to
+        // remain.
+        losses.getZonesList()
+                .forEach(zone -> othersKwByZone.put(
+                        zone.getZone(), othersKwByZone.getOrDefault(zone.getZone(), 0L) - zone.getKw()));
+        omittedResourceCount = inputs.getParticipantCount() == 0 && losses.getResourceCount() == 0
                 ? Integer.MAX_VALUE
-                : Math.max(0, (long) inputs.getParticipantCount() - resourceNumbers.size() - Long.signum(othersKw));
+                : Math.max(
+                        0,
+                        inputs.getParticipantCount()
+                                - losses.getResourceCount()
+                                - resourceNumbers.size()
+                                - Long.signum(othersKw));
     }
 
     @Override
@@ -83,6 +97,9 @@ final class OwnConditions extends AbstractList<Candidate> {
             BitSet falseLeaves = BitSet.valueOf(falseLeavesByNumber
                     .getOrDefault(pledge.getNumber(), ByteString.EMPTY)
                     .asReadOnlyByteBuffer());
+            falseLeaves.or(BitSet.valueOf(lostLeavesByIndex
+                    .getOrDefault(pledge.getIndex(), ByteString.EMPTY)
+                    .asReadOnlyByteBuffer()));
             terms.setCondition(rewriteCondition(
                     terms.getCondition(),
                     Identifiers.getOrganizationId(pledge.getId()),

@@ -5,6 +5,7 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.RoundBudget;
+import dev.troth.core.actor.StoredTimers;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
@@ -19,15 +20,18 @@ import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.RoundTimerRow;
 import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -65,6 +69,12 @@ public final class ParticipationHost {
     /** Of the executing block. */
     private final List<RoundUpdate> updates = new ArrayList<>();
 
+    /** The rounds that have an outcome and an unanswered OutcomeRequest, in the order in which they got both. */
+    private final StoredTimers unforwarded = new StoredTimers(Table.UNFORWARDED_OUTCOME);
+
+    /** The partly abandoned rounds whose losses the executing block may have changed. */
+    private final SequencedSet<Participation> changedLosses = new LinkedHashSet<>();
+
     private final DeliveryEnd deliveryEnd = new DeliveryEnd();
     private long decidedCount;
 
@@ -96,6 +106,7 @@ public final class ParticipationHost {
             ParticipationRow row = Table.RETIRED_PARTICIPATION.findRow(store, ParticipationRow.parser(), roundId);
             return row == null ? null : createRound(row);
         });
+        Table.UNFORWARDED_OUTCOME.scanRows(store, RoundTimerRow.parser(), unforwarded::restoreTimer);
         Table.LIVE_PARTICIPATION.scanRows(store, ParticipationRow.parser(), row -> {
             Participation round = createRound(row);
             round.getPledges().indexPledges();
@@ -171,6 +182,14 @@ public final class ParticipationHost {
         log.append(round, Event.KindCase.PARTICIPATION, logged);
         round.applyEvent(event, log.getHeight());
         rounds.markChanged(round);
+        if (round.isPartlyAbandoned()) {
+            changedLosses.add(round);
+        }
+        if (event.hasOutcomeForwarded()) {
+            unforwarded.removeTimer(round.getId());
+        } else if (!round.getOutcomeRequestedBy().isEmpty() && round.knowsOutcome()) {
+            unforwarded.addTimer(new StoredTimers.Timer(log.getTimeMillis(), round.getId()));
+        }
         RoundUpdate update = RoundUpdates.fromEvent(round.getId(), round.getTerms(), event);
         if (update != null) {
             updates.add(update);
@@ -187,8 +206,21 @@ public final class ParticipationHost {
         }
     }
 
+    SequencedSet<Participation> getChangedLosses() {
+        return changedLosses;
+    }
+
+    List<String> listUnforwardedIds(int maxCount) {
+        return unforwarded.isEmpty()
+                ? List.of()
+                : unforwarded.listFirst(maxCount).stream()
+                        .map(StoredTimers.Timer::roundId)
+                        .toList();
+    }
+
     /** Returns the block's entries of the round feed. */
     public List<RoundUpdate> endBlock() {
+        changedLosses.clear();
         if (newlyDecided.size() <= MAX_IMMEDIATE_REMOVAL_COUNT) {
             removeDecided();
         }
@@ -242,7 +274,8 @@ public final class ParticipationHost {
 
     /** Returns the estimated memory of the undecided rounds, without pledges. */
     public long getChargedBytes() {
-        return budgets.values().stream().mapToLong(RoundBudget::getUsedBytes).sum();
+        return unforwarded.getChargedBytes()
+                + budgets.values().stream().mapToLong(RoundBudget::getUsedBytes).sum();
     }
 
     public long getDecidedCount() {
@@ -259,6 +292,7 @@ public final class ParticipationHost {
         removeDecided();
         rounds.captureChanges(height, sources);
         decided.captureChanges(height, sources);
+        unforwarded.captureChanges(sources);
     }
 
     public void evictStored(long storedHeight, long maxRetainedBytes) {

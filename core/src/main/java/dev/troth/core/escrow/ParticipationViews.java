@@ -33,7 +33,7 @@ public final class ParticipationViews {
                 .setRulesVersion(round.getRules().getVersion())
                 .setPledgedKw(round.getPledges().getPledgedKw())
                 .setPledgeCount(round.getPledges().getAcceptedCount());
-        OutcomeSummary outcome = round.getOutcome();
+        OutcomeSummary outcome = round.findReportedOutcome();
         if (outcome == null) {
             return view.setStatus(round.isClosed() ? ROUND_STATUS_CLOSING : ROUND_STATUS_OPEN);
         }

@@ -30,12 +30,7 @@ final class Resolutions {
             throws InvalidMessageException {
         OutcomeSummary summary = outcome.getSummary();
         boolean finalized = summary.getStatus() == ROUND_STATUS_FINALIZED;
-        if ((!finalized && summary.getStatus() != ROUND_STATUS_ABORTED)
-                || summary.getAbortReason() == AbortReason.UNRECOGNIZED
-                || summary.getDecidedAtMillis() < 0
-                || summary.getDecidedAtMillis() > Limits.MAX_TIME_MILLIS) {
-            throw new InvalidMessageException("summary has an invalid status, abort_reason or decided_at");
-        }
+        checkSummary(summary);
         Dispositions dispositions = outcome.getDispositions();
         if (pledges.size() != round.getPledges().getAcceptedCount()
                 || dispositions.getDispositionsCount() != pledges.size()) {
@@ -77,6 +72,15 @@ final class Resolutions {
                     "details are out of order or name a pledge that the outcome does not list");
         }
         return resolutions;
+    }
+
+    static void checkSummary(OutcomeSummary summary) throws InvalidMessageException {
+        if ((summary.getStatus() != ROUND_STATUS_FINALIZED && summary.getStatus() != ROUND_STATUS_ABORTED)
+                || summary.getAbortReason() == AbortReason.UNRECOGNIZED
+                || summary.getDecidedAtMillis() < 0
+                || summary.getDecidedAtMillis() > Limits.MAX_TIME_MILLIS) {
+            throw new InvalidMessageException("summary has an invalid status, abort_reason or decided_at");
+        }
     }
 
     /** Returns the kW to commit. A {@code calledKw} of 0 means the whole pledge. */

@@ -5,6 +5,7 @@ import dev.troth.core.actor.RunningClock;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.escrow.EscrowHost;
 import dev.troth.core.escrow.EscrowLimits;
+import dev.troth.core.escrow.OutcomeForwarding;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.Resources;
@@ -32,6 +33,7 @@ final class Actors {
     final ParticipationHost participations;
     final Resources resources;
     final EscrowHost escrow;
+    final OutcomeForwarding forwarding;
 
     Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store, EscrowLimits limits) {
         organizationId = organizationRow.getId().intern();
@@ -63,6 +65,7 @@ final class Actors {
                 Limits.MAX_OFFER_BYTES_PER_HOME,
                 machineRow,
                 participations::isCommonDeadline);
+        forwarding = new OutcomeForwarding(organizationId, log, streams, participations);
         escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
     }
 

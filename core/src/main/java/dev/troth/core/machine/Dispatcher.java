@@ -115,6 +115,7 @@ final class Dispatcher {
             actors.rounds.getWarnings().fireTimers(warningWork);
             actors.escrow.monitorHomes(warningWork);
         }
+        actors.escrow.getLossReports().reportLosses(actors.organization.getRetirements()::listActivePeers);
         actors.escrow.pruneCommitments();
     }
 
@@ -203,6 +204,12 @@ final class Dispatcher {
                 actors.organization.getRetirements().handleClose(inbound.sender());
             } else if (message.hasAbandoned()) {
                 actors.escrow.handleAbandonment(inbound, inbound.sender().equals(actors.organizationId));
+            } else if (message.hasLossReport()) {
+                actors.escrow.getLossReports().handleReport(inbound);
+            } else if (message.hasOutcomeRequest()) {
+                actors.forwarding.handleRequest(inbound);
+            } else if (message.hasForwardedOutcome()) {
+                actors.forwarding.handleOutcome(inbound, input.federation);
             } else if (!message.hasControl() && !message.hasAdmitted()) {
                 actors.escrow.handleMessage(inbound);
             }
@@ -321,6 +328,10 @@ final class Dispatcher {
                         .getRetirements()
                         .retireOrganization(
                                 caller, command.getRetireOrganization(), () -> RetirementSteps.findObligation(actors));
+            case FORWARD_OUTCOME ->
+                describeRound(
+                        actors.forwarding.forwardOutcome(caller, command.getForwardOutcome(), input.federation),
+                        command.getForwardOutcome().getRoundId());
             case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
         };
     }

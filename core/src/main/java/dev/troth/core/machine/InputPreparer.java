@@ -28,6 +28,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
+import dev.troth.proto.Federation;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeTerms;
@@ -37,6 +38,7 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,7 @@ final class InputPreparer {
             long height,
             Block block,
             List<Delivery> deliveries,
+            Federation federation,
             long storedHeight) {
         InputPreparer preparer = new InputPreparer(organizationId, Rules.decode(block.getRulesVersion()));
         List<PreparedInput.Messages> messages =
@@ -76,6 +79,7 @@ final class InputPreparer {
         return new PreparedInput(
                 height,
                 block,
+                federation,
                 storedHeight,
                 messages,
                 batches,
@@ -121,6 +125,9 @@ final class InputPreparer {
                     STAND_DOWN,
                     ACKNOWLEDGEMENT_TIMEOUT,
                     ABANDONED,
+                    LOSS_REPORT,
+                    OUTCOME_REQUEST,
+                    FORWARDED_OUTCOME,
                     RETIREMENT_DECLINES,
                     ADMITTED,
                     GRANT_REQUESTS,
@@ -265,13 +272,17 @@ final class InputPreparer {
     }
 
     private String resolveRoundId(String sender, StreamMessage message) {
-        String homeId = isAddressedToHome(message) ? organizationId : sender;
-        if (message.hasAbandoned()) {
-            homeId = message.getAbandoned().getHomeId();
-            if (!Identifiers.isValidName(homeId)) {
-                return "";
-            }
+        String namedHomeId = switch (message.getKindCase()) {
+            case ABANDONED -> message.getAbandoned().getHomeId();
+            case LOSS_REPORT -> message.getLossReport().getHomeId();
+            case OUTCOME_REQUEST -> message.getOutcomeRequest().getHomeId();
+            case FORWARDED_OUTCOME -> message.getForwardedOutcome().getHomeId();
+            default -> null;
+        };
+        if (namedHomeId != null && !Identifiers.isValidName(namedHomeId)) {
+            return "";
         }
+        String homeId = Objects.requireNonNullElse(namedHomeId, isAddressedToHome(message) ? organizationId : sender);
         return Identifiers.isValidName(message.getRoundName()) ? Identifiers.join(homeId, message.getRoundName()) : "";
     }
 }

@@ -8,6 +8,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
+import dev.troth.proto.Federation;
 import dev.troth.proto.PledgeNameRow;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ public final class PreparedInput {
 
     final long height;
     final Block block;
+    /** The members after this block, each with its keys of epoch 0. */
+    final Federation federation;
+
     final long storedHeight;
     final List<Messages> deliveries;
     final List<Commands> batches;
@@ -40,6 +44,7 @@ public final class PreparedInput {
     PreparedInput(
             long height,
             Block block,
+            Federation federation,
             long storedHeight,
             List<Messages> deliveries,
             List<Commands> batches,
@@ -47,6 +52,7 @@ public final class PreparedInput {
             Set<String> retiredRoundIds) {
         this.height = height;
         this.block = block;
+        this.federation = federation;
         this.storedHeight = storedHeight;
         this.deliveries = deliveries;
         this.batches = batches;

@@ -99,6 +99,10 @@ final class RetirementSteps {
                     .filter(round::isInAudience)
                     .forEach(peerId -> actors.streams.send(peerId, round.getId(), message));
         }
+        if (round.getOutcome() == null) {
+            actors.escrow.getLossReports().reportAbandonment(round, peerIds);
+            actors.forwarding.requestOutcome(round, peerIds);
+        }
     }
 
     private static StreamMessage.Builder createMessage(Actor round) {

@@ -12,6 +12,7 @@ import dev.troth.proto.Round;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A round as its participation knows it, completed at the home by what the round actor knows. */
@@ -23,6 +24,7 @@ final class RoundSnapshot implements RoundView {
     private final int visitedPledgeCount;
 
     private final @Nullable MessageLocation outcomeLocation;
+    private final boolean isOutcomeForwarded;
     private final long lastEventHeight;
 
     /** Captures up to {@code limit} pledges from {@code firstIndex}. A limit of 0 also omits {@code holding_kw}. */
@@ -56,6 +58,13 @@ final class RoundSnapshot implements RoundView {
                 ? RoundViews.captureSolvedKw(round)
                 : UnaryOperator.identity();
         visitedPledgeCount = countVisitedPledges(participation, round, firstIndex, limit);
+        isOutcomeForwarded = participation.hasLearnedOutcome();
+        if (isOutcomeForwarded) {
+            List<String> ids = Stream.concat(summary.getAbandonedByList().stream(), Stream.of(actors.organizationId))
+                    .sorted()
+                    .toList();
+            summary.clearAbandonedBy().addAllAbandonedBy(ids);
+        }
         view = summary.build();
         outcomeLocation = participation.getOutcomeLocation(actors.organizationId);
         lastEventHeight = round == null ? 0 : round.getLastHeight();
@@ -108,6 +117,11 @@ final class RoundSnapshot implements RoundView {
     @Override
     public @Nullable MessageLocation getOutcomeLocation() {
         return outcomeLocation;
+    }
+
+    @Override
+    public boolean isOutcomeForwarded() {
+        return isOutcomeForwarded;
     }
 
     @Override

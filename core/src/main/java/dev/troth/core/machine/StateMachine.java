@@ -17,6 +17,7 @@ import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
+import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.MachineRow;
 import dev.troth.proto.OrganizationRow;
@@ -90,16 +91,18 @@ public final class StateMachine {
     /**
      * Parses and validates a block's inputs and reads the rows that they name. May run during {@link #execute}.
      *
+     * @param federation the known members, whose keys verify a forwarded outcome
      * @param storedHeight the last checkpoint in the store, read before this call
      */
-    public PreparedInput prepare(long height, Block block, List<Delivery> deliveries, long storedHeight) {
+    public PreparedInput prepare(
+            long height, Block block, List<Delivery> deliveries, Federation federation, long storedHeight) {
         if (height == 1) {
             if (!block.hasGenesis()) {
                 throw new InvariantViolation("the block at height=1 has no genesis");
             }
             organizationId = block.getGenesis().getOrganizationId();
         }
-        return InputPreparer.prepare(organizationId, store, height, block, deliveries, storedHeight);
+        return InputPreparer.prepare(organizationId, store, height, block, deliveries, federation, storedHeight);
     }
 
     /** Executes a block's messages, then its commands, then the due timers. */
@@ -129,6 +132,7 @@ public final class StateMachine {
                 pledges.notices(),
                 pledges.warnings(),
                 actors.participations.endBlock(),
+                actors.forwarding.listUnforwarded(),
                 getNextTimerMillis(),
                 deadlineMonitor.findDeadlineMillis(actors.participations, timeMillis),
                 actors.rounds.getScheduler().listNextTimersMillis(),

@@ -172,6 +172,10 @@ public enum Feature {
     UNSUPPORTIVE_RETIRED_OWNERS(5),
     /** A member that abandons a round without its outcome makes false the leaves that name its pledges or resources. */
     ABANDONED_REFERENCES(5),
+    /** After an abandonment, members report their lost pledges to each other, and keep the inputs of their conditions. */
+    LOSS_REPORTS(5),
+    /** A member that has abandoned a round gets the home's certified outcome from any member that has it. */
+    OUTCOME_FORWARDING(5),
     /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} is running. */
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */

@@ -49,6 +49,7 @@ public enum Table {
     STAND_DOWN_TIMER(0x1C),
     ACKNOWLEDGEMENT_TIMER(0x1D),
     VALIDITY_TIMER(0x1E),
+    UNFORWARDED_OUTCOME(0x23),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

@@ -105,6 +105,7 @@ public final class Validation {
             case ADD_ORGANIZATION -> checkOrganization(command.getAddOrganization());
             case RECORD_OPERATOR_ACTION -> checkOperatorAction(command.getRecordOperatorAction());
             case RETIRE_ORGANIZATION -> checkRetirement(command.getRetireOrganization());
+            case FORWARD_OUTCOME -> checkNoUnknownField("request", command.getForwardOutcome());
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");
         }
     }

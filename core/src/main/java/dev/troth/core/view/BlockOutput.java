@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param notices in the order of their events; in the feed, they follow the effects of the same block
  * @param warnings in the order of their events; in the feed, they follow the notices of the same block
  * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
+ * @param unforwardedOutcomes the first few outcomes that other members await, for which the leader must submit the receipt
  * @param commonDeadlineMillis a common deadline that is imminent or still has many undecided rounds, or 0; only a
  *     hint for scheduling, which may differ between replicas
  * @param nextTimerMillis when the next timer is due, or {@link Long#MAX_VALUE}; not after {@code timeMillis} if the
@@ -41,6 +42,7 @@ public record BlockOutput(
         List<EffectNotice> notices,
         List<IssuedWarning> warnings,
         List<RoundUpdate> roundUpdates,
+        List<UnforwardedOutcome> unforwardedOutcomes,
         long nextTimerMillis,
         long commonDeadlineMillis,
         List<Long> roundTimersMillis,

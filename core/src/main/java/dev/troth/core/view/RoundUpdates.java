@@ -19,15 +19,23 @@ public final class RoundUpdates {
                 .build();
     }
 
+    /** Returns the summary that the round reports from {@code event} on, or null if the event does not change it. */
+    public static @Nullable OutcomeSummary findOutcome(ParticipationEvent event) {
+        if (event.hasOutcomeLearned()) {
+            return event.getOutcomeLearned().getSummary();
+        }
+        return event.hasOutcomeApplied() ? event.getOutcomeApplied() : null;
+    }
+
     /** Returns null unless {@code event} is an announcement or an outcome. */
     public static @Nullable RoundUpdate fromEvent(String roundId, RoundTerms terms, ParticipationEvent event) {
         if (event.hasAnnounced()) {
             return createOpening(roundId, terms);
         }
-        if (!event.hasOutcomeApplied()) {
+        OutcomeSummary outcome = findOutcome(event);
+        if (outcome == null) {
             return null;
         }
-        OutcomeSummary outcome = event.getOutcomeApplied();
         return RoundUpdate.newBuilder()
                 .setId(roundId)
                 .setStatus(outcome.getStatus())

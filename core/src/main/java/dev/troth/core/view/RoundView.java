@@ -24,6 +24,11 @@ public interface RoundView {
     @Nullable
     MessageLocation getOutcomeLocation();
 
+    /** Returns whether {@link #getOutcomeLocation} is that of a {@code ForwardedOutcome}, which contains the home's receipt. */
+    default boolean isOutcomeForwarded() {
+        return false;
+    }
+
     /** Returns the height of the round actor's last event, or 0 at an organization other than the home. */
     long getLastEventHeight();
 }

@@ -147,7 +147,9 @@ public final class RebuiltEscrow {
                         .build())
                 .as("rebuilt row of %s", rebuilt.getId())
                 // These fields store the pledges, which belong to their resources.
-                .isEqualTo((rebuilt.isRetired() ? liveRow.toBuilder().clearConditionInputs() : liveRow.toBuilder())
+                .isEqualTo((rebuilt.isRetired() && !liveRow.getRetainsConditionInputs()
+                                ? liveRow.toBuilder().clearConditionInputs()
+                                : liveRow.toBuilder())
                         .clearLog()
                         .clearLastPage()
                         .clearOfferedCount()

@@ -202,7 +202,11 @@ final class HeapChargeProbe {
         // A parsed block shares no string with another.
         ByteString bytes = block.build().toByteString();
         BlockOutput output = machine.execute(machine.prepare(
-                height, Protobufs.parseTrusted(Block.parser(), bytes, "block"), List.of(), storedHeight));
+                height,
+                Protobufs.parseTrusted(Block.parser(), bytes, "block"),
+                List.of(),
+                Federation.getDefaultInstance(),
+                storedHeight));
         output.results()
                 .forEach(results ->
                         assertThat(getRefusal(results.getFirst()).getMessage()).isEmpty());

@@ -31,6 +31,7 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.DeclineCause;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
 import java.lang.reflect.Proxy;
@@ -313,7 +314,8 @@ class LargeRowTest extends Scenario {
                 .setRulesVersion(initialRules.getVersion())
                 .addCommandBatches(CommandBatch.newBuilder().setCaller(OPERATOR).addAllCommands(commands))
                 .build();
-        return InputPreparer.prepare("home", createCountingStore(), 1_000, block, List.of(), 0);
+        return InputPreparer.prepare(
+                "home", createCountingStore(), 1_000, block, List.of(), Federation.getDefaultInstance(), 0);
     }
 
     private static PledgeTerms.Builder createTerms(int nodeCount) {

@@ -1,30 +1,43 @@
 package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.ADMIN;
+import static dev.troth.core.machine.Requests.AGENT;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createRetire;
 import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.core.machine.Scenario.REPLY_MILLIS;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
+import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABANDONED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.WarningReason.WARNING_REASON_PARTLY_ABANDONED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ForwardedOutcome;
+import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +91,17 @@ class PartialOutcomeTest {
 
         List<EffectNotice> listNotices(String organizationId) {
             return federation.getOrganization(organizationId).notices;
+        }
+
+        List<String> listNotified(String organizationId, NoticeReason reason) {
+            return listNotices(organizationId).stream()
+                    .filter(notice -> notice.getReason() == reason)
+                    .map(EffectNotice::getEffectId)
+                    .toList();
+        }
+
+        void runUntilWindowStart() {
+            federation.runUntil(START + HOUR);
         }
 
         /** Lets the home's remaining messages arrive, and checks all logs. */
@@ -170,36 +194,81 @@ class PartialOutcomeTest {
         run.checkHistory();
     }
 
-    @Test
-    @Tag("known-issue")
-    void onlyWarnsAnEffectThatNeedsTheAbandoningMemberThroughATotalOrAThirdMember() {
-        var run = new Run();
+    /** The lower target does not wait for every owner's answer, so east's effects are deferred. */
+    @ParameterizedTest
+    @ValueSource(longs = {40, 120})
+    void notifiesAnEffectThatNeedsTheAbandoningMemberThroughATotalOrAThirdMember(long targetKw)
+            throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(targetKw));
         run.submitConditional("east", "dependent", NEEDS_WEST);
         run.submitConditional("north", "indirect", requirePledge("east:dependent"));
+        run.submitConditional("east", "returning", requirePledge("north:indirect"));
         run.submitConditional(
-                "north", "total", Condition.newBuilder().setTotalAtLeastKw(80).build());
+                "north",
+                "resource",
+                Condition.newBuilder().setRequiresResource("east:plant").build());
+        // Without the others, north's base and this pledge remain.
+        run.submitConditional("north", "met", requireTotal(40));
+        run.submitConditional("north", "missed", requireTotal(51));
 
         run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
 
-        assertThat(run.listEffects("north")).hasSize(3);
-        assertOnlyWarned(run, "north");
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST))
+                .containsExactly("east:dependent", "east:returning");
+        assertThat(run.listNotified("north", NOTICE_REASON_CONDITION_LOST))
+                .containsExactlyInAnyOrder("north:indirect", "north:resource", "north:missed");
+        assertThat(run.listEffects("east")).hasSize(targetKw == 40 ? 0 : 2);
+        assertThat(run.listNotified("north", NOTICE_REASON_TARGET_LOST).contains("north:base"))
+                .isEqualTo(targetKw == 120);
+        run.checkHistory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {30, 31})
+    void notifiesTheLossOfTheTarget(long targetKw) throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(targetKw));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.listNotices("north"))
+                .extracting(EffectNotice::getReason, EffectNotice::getRemainingKw)
+                .isEqualTo(targetKw == 30 ? List.of() : List.of(tuple(NOTICE_REASON_TARGET_LOST, 30L)));
+        run.checkHistory();
     }
 
     @Test
-    @Tag("known-issue")
-    void reportsAbandonedAlthoughAnotherMemberHasTheOutcome() {
-        var run = new Run();
+    void subtractsTheAbandoningMemberFromItsZoneAndFromTheParticipants() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(1));
+        run.putResource("west:zoned", createResourceTerms(100).setZone("coast"));
+        run.putResource("east:zoned", createResourceTerms(100).setZone("coast"));
+        run.putResource("north:zoned", createResourceTerms(100).setZone("hills"));
+        run.submitAccepted(ROUND, "zoned", createShared("west:zoned", 20));
+        run.submitAccepted(ROUND, "zoned", createFirm("east:zoned", 5));
+        run.submitAccepted(ROUND, "zoned", createFirm("north:zoned", 5));
+        run.submitConditional("east", "coast-met", requireZone("coast", 5));
+        run.submitConditional("east", "coast-missed", requireZone("coast", 6));
+        run.submitConditional("east", "hills", requireZone("hills", 5));
+        run.submitConditional(
+                "east",
+                "count-met",
+                Condition.newBuilder().setParticipantsAtLeast(4).build());
+        run.submitConditional(
+                "east",
+                "count-missed",
+                Condition.newBuilder().setParticipantsAtLeast(5).build());
 
         run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
 
-        assertThat(run.getRound("north", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-        assertThat(run.listEffects("north")).hasSize(1);
-        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST))
+                .containsExactly("east:coast-missed", "east:count-missed");
+        run.checkHistory();
     }
 
     @Test
-    @Tag("known-issue")
-    void onlyWarnsAnEffectWhoseOtherAlternativeWasNeverCommitted() {
+    void notifiesAnEffectWhoseOtherAlternativeWasNeverCommitted() throws VerificationException {
         var run = new Run();
         ConditionList.Builder alternatives =
                 ConditionList.newBuilder().addConditions(NEEDS_WEST).addConditions(requirePledge("north:absent"));
@@ -208,8 +277,191 @@ class PartialOutcomeTest {
 
         run.loseHomeAfterPartialOutcome();
 
-        assertThat(run.listEffects("east")).hasSize(1);
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:any");
+        run.checkHistory();
+    }
+
+    @Test
+    void passesALaterDeclineToTheOtherMembers() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(1));
+        run.submitConditional("east", "dependent", requirePledge("north:base"));
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+        assertThat(run.listNotices("east")).isEmpty();
+
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.runFor(REPLY_MILLIS);
+
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:dependent");
+        run.checkHistory();
+    }
+
+    @Test
+    void leavesTheTotalsToAHomeThatIsReachable() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(30));
+        // West's report counts this pledge, which the home does not commit.
+        run.submitConditional("west", "unmet", requirePledge("north:absent"));
+        run.submitConditional("east", "total", requireTotal(40));
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+
+        run.retireHomeAtWest();
+        run.runUntilWindowStart();
+
+        assertThat(run.listNotices("east")).isEmpty();
+        run.checkHistory();
+    }
+
+    @Test
+    void tellsAHomeThatReturnsOfAnEffectThatEndedOnALowerBound() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(30));
+        run.submitConditional("west", "unmet", requirePledge("north:absent"));
+        run.submitConditional("east", "total", requireTotal(40));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:total");
+        run.checkHistory();
+        assertThat(run.getRound(ROUND).getRemainingKw()).isEqualTo(30);
+    }
+
+    @Test
+    void declinesNothingIfTheAbandonmentFollowsTheWindow() throws VerificationException {
+        var run = new Run();
+        run.submitConditional("east", "total", requireTotal(70));
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.isolate("home", FOREVER);
+        run.runUntilWindowStart();
+        assertThat(run.federation.getOrganization("east").warnings).isNotEmpty();
+        run.federation.runUntil(START + 2 * HOUR);
+
+        run.federation.execute("west", ADMIN, createRetire("home"));
+        run.federation.runFor(1_000);
+
+        assertThat(run.listNotices("east")).isEmpty();
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        run.checkHistory();
+    }
+
+    @Test
+    void reportsTheOutcomeThatAnotherMemberHas() throws VerificationException {
+        var run = new Run();
+
+        run.loseHomeAfterPartialOutcome();
+
+        Round learned = run.getRound("west", ROUND);
+        assertThat(learned.getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(learned.getCommittedKw()).isEqualTo(60);
+        assertThat(learned.getDecidedAtMillis()).isEqualTo(run.getRound(ROUND).getDecidedAtMillis());
+        assertThat(learned.getAbandonedByList()).containsExactly("west");
+        assertThat(run.getPledge("west:base").getDisposition()).isEqualTo(Disposition.DISPOSITION_ABANDONED);
+        assertThat(run.federation.getOrganization("west").listInvalidMessageReasons())
+                .isEmpty();
+        run.checkHistory();
+    }
+
+    @Test
+    void forwardsAnAbortThatArrivesAfterTheRequestToAMemberWithoutPledges() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(1_000));
+        run.federation.isolate("home", RECONNECT_MILLIS);
+        run.federation.execute("east", ADMIN, createRetire("home"));
+        run.federation.runFor(1_000);
+        run.federation.storeCheckpoints();
+        assertThat(run.getRound("east", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+
+        run.runUntilWindowStart();
+
+        assertThat(run.getRound("east", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+        run.checkHistory();
+    }
+
+    @Test
+    void keepsARequestUntilALeaderSubmitsTheReceipt() throws VerificationException {
+        var run = new Run();
+        run.federation.forwardsOutcomes = false;
+        run.loseHomeAfterPartialOutcome();
+        run.federation.storeCheckpoints();
+        assertThat(Promises.checkHistory(run.federation, UnaryOperator.identity())
+                        .violations())
+                .anyMatch(violation -> violation.toString().contains("west lacks the outcome of home:peak"));
+
+        run.federation.forwardsOutcomes = true;
+        run.federation.storeCheckpoints();
+        run.federation.runFor(REPLY_MILLIS);
+
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        run.checkHistory();
+    }
+
+    @Test
+    void rejectsAForwardedOutcomeThatTheHomeDidNotCertifyForTheRound() {
+        var run = new Run();
+        run.federation.forwardsOutcomes = false;
+        run.loseHomeAfterPartialOutcome();
+        StreamMessage aborted = StreamMessage.newBuilder()
+                .setRoundName("peak")
+                .setOutcome(Outcome.newBuilder()
+                        .setSummary(OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED)))
+                .build();
+        List<ByteString> receipts = List.of(
+                ByteString.copyFromUtf8("malformed"),
+                TestReceipts.createReceipt("east", "west", aborted),
+                TestReceipts.createReceipt(
+                        "home",
+                        "east",
+                        aborted.toBuilder().setRoundName("other").build()),
+                TestReceipts.createReceipt(
+                        "home", "east", aborted.toBuilder().clearOutcome().build()));
+
+        for (ByteString receipt : receipts) {
+            run.federation.deliverScripted(
+                    "west",
+                    StreamMessage.newBuilder()
+                            .setRoundName("peak")
+                            .setForwardedOutcome(ForwardedOutcome.newBuilder()
+                                    .setHomeId("home")
+                                    .setReceipt(receipt))
+                            .build()
+                            .toByteString());
+        }
+
+        assertThat(run.federation.getOrganization("west").listInvalidMessageReasons())
+                .hasSameSizeAs(receipts)
+                .allMatch(reason -> reason.startsWith("receipt does not"));
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+    }
+
+    @Test
+    void sendsNoNewMessageToAMemberOfVersion4() throws VerificationException {
+        var run = new Run(Rules.VERSION_4, createRoundTerms(50));
+        run.federation.getOrganization("west").rules = Rules.NEWEST;
+        run.federation.getOrganization("north").rules = Rules.NEWEST;
+        run.federation.storeCheckpoints();
+        run.submitConditional("east", "total", requireTotal(70));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(run.listNotified("north", NOTICE_REASON_TARGET_LOST)).containsExactly("north:base");
+        assertThat(run.federation.getOrganization("east").listInvalidMessageReasons())
+                .isEmpty();
         assertOnlyWarned(run, "east");
+        run.checkHistory();
+    }
+
+    private static Condition requireTotal(long kw) {
+        return Condition.newBuilder().setTotalAtLeastKw(kw).build();
+    }
+
+    private static Condition requireZone(String zone, long kw) {
+        Condition.Builder condition = Condition.newBuilder();
+        condition.getZoneTotalAtLeastBuilder().setZone(zone).setKw(kw);
+        return condition.build();
     }
 
     private static void assertOnlyWarned(Run run, String organizationId) {

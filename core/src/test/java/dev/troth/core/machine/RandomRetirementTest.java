@@ -65,6 +65,9 @@ class RandomRetirementTest {
                 .contains(
                         DeclineCause.DECLINE_CAUSE_RETIRED,
                         WarningReason.WARNING_REASON_PARTLY_ABANDONED,
+                        ParticipationEvent.KindCase.LOSSES_RECEIVED,
+                        ParticipationEvent.KindCase.LOSSES_REPORTED,
+                        ParticipationEvent.KindCase.OUTCOME_LEARNED,
                         RoundEvent.KindCase.STANDBY_CALLED);
     }
 

@@ -91,6 +91,11 @@ class RandomVersion2Test {
                             ParticipationEvent.KindCase.STATE,
                             ParticipationEvent.KindCase.STAND_DOWN_RECEIVED,
                             ParticipationEvent.KindCase.ABANDONED_BY,
+                            ParticipationEvent.KindCase.LOSSES_RECEIVED,
+                            ParticipationEvent.KindCase.LOSSES_REPORTED,
+                            ParticipationEvent.KindCase.OUTCOME_REQUESTED_BY,
+                            ParticipationEvent.KindCase.OUTCOME_FORWARDED,
+                            ParticipationEvent.KindCase.OUTCOME_LEARNED,
                             ParticipationEvent.KindCase.PREPARE_ANSWERED,
                             ParticipationEvent.KindCase.CONFIRM_ANSWERED))
                     .containsAll(listValuesExcept(

@@ -110,7 +110,8 @@ class RetirementTest extends Scenario {
         retireOrganization("west", "home");
         federation.runFor(120_000);
 
-        assertThat(getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+        assertThat(getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(listEffects("west")).isEmpty();
         assertThat(getRound("east", ROUND).getAbandonedByList()).containsExactly("west");
         EffectWarning warning = federation.getOrganization("east").warnings.getLast();
         assertThat(warning.getReason()).isEqualTo(WARNING_REASON_PARTLY_ABANDONED);
@@ -263,6 +264,8 @@ class RetirementTest extends Scenario {
 
     @Test
     void sendsTheEndOfAKeyEpochToAPeerThatIsStillRetiring() {
+        // Signing a receipt for each round would take most of the time.
+        federation.forwardsOutcomes = false;
         federation.executeCommands(
                 "home",
                 OPERATOR,

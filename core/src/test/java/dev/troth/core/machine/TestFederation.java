@@ -4,6 +4,7 @@ import static dev.troth.core.machine.Requests.OPERATOR;
 import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_ACKNOWLEDGE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
@@ -11,6 +12,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.UnforwardedOutcome;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.stream.Delivery;
@@ -20,7 +22,10 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Federation;
+import dev.troth.proto.ForwardOutcome;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Organization;
+import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
@@ -67,6 +72,10 @@ final class TestFederation {
     private long batchCount;
     private long firstCheckpointMillis;
     private boolean hasJitter = true;
+    private boolean isForwarding;
+
+    /** False stands for leaders that cannot read their archives. */
+    boolean forwardsOutcomes = true;
 
     TestFederation(long seed, String... organizationIds) {
         this(seed, Rules.VERSION_1, organizationIds);
@@ -335,6 +344,38 @@ final class TestFederation {
                 inFlight.add(new InFlight(arrivalMillis, batchCount++, batch.receiver(), delivery));
             }
         }
+        if (forwardsOutcomes && !isForwarding) {
+            forwardOutcomes(id, output.unforwardedOutcomes());
+        }
         return output;
+    }
+
+    /** Does what a leader does with its archive, until no request remains. */
+    private void forwardOutcomes(String id, List<UnforwardedOutcome> firstOutcomes) {
+        isForwarding = true;
+        List<UnforwardedOutcome> outcomes = firstOutcomes;
+        while (!outcomes.isEmpty()) {
+            BlockOutput output = executeCommands(
+                    id,
+                    Caller.newBuilder().setRole(Role.ROLE_OPERATOR).build(),
+                    outcomes.stream().map(outcome -> createForward(id, outcome)).toList());
+            assertThat(output.results().getFirst()).hasOnlyElementsOfType(CommandResult.OfRound.class);
+            outcomes = output.unforwardedOutcomes();
+        }
+        isForwarding = false;
+    }
+
+    private Command createForward(String id, UnforwardedOutcome outcome) {
+        MessageLocation location = outcome.location();
+        StreamMessage message =
+                getOrganization(location.getSender()).sent.get(id).get((int) location.getSequence());
+        ByteString receipt = outcome.isForwarded()
+                ? message.getForwardedOutcome().getReceipt()
+                : TestReceipts.createReceipt(location.getSender(), id, message);
+        return Command.newBuilder()
+                .setForwardOutcome(ForwardOutcome.newBuilder()
+                        .setRoundId(outcome.roundId())
+                        .setReceipt(receipt))
+                .build();
     }
 }

@@ -90,6 +90,7 @@ final class TestOrganization {
 
     private final RebuiltEscrow rebuiltEscrow = new RebuiltEscrow();
     private final Genesis genesis;
+    private final Federation keys;
     private final EscrowLimits limits;
     private final StateMachine machine;
     private final MemoryStateStore restartedStore = new MemoryStateStore();
@@ -103,6 +104,7 @@ final class TestOrganization {
     TestOrganization(String id, Federation federation, EscrowLimits limits) {
         this.id = id;
         this.limits = limits;
+        keys = TestReceipts.addKeys(federation);
         machine = StateMachine.load(store, limits);
         restarted = StateMachine.load(restartedStore, limits);
         blocks = new RecordedBlocks(id);
@@ -135,7 +137,7 @@ final class TestOrganization {
         blockCustomizer.accept(builder);
         Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
         machine.setHeapBudget(heapBudgetBytes);
-        PreparedInput input = machine.prepare(height, block, deliveries, storedHeight);
+        PreparedInput input = machine.prepare(height, block, deliveries, keys, storedHeight);
         // The store advances between prepare and execute, as it can in a pipeline.
         if (checkpoint) {
             store.write(unstoredRows);
@@ -145,7 +147,8 @@ final class TestOrganization {
         // The restarted machine never prepares, and must give the same output.
         while (machine.prepareDecisions()) {}
         machine.listBackgroundDecisions().forEach(BackgroundDecision::solveRound);
-        BlockOutput restartedOutput = restarted.execute(restarted.prepare(height, block, deliveries, checkpointHeight));
+        BlockOutput restartedOutput =
+                restarted.execute(restarted.prepare(height, block, deliveries, keys, checkpointHeight));
         assertThat(describeOutput(restartedOutput))
                 .as("block %d of %s after a restart", height, id)
                 .isEqualTo(describeOutput(output));
@@ -276,6 +279,7 @@ final class TestOrganization {
                 output.effects(),
                 output.notices(),
                 output.warnings(),
+                output.unforwardedOutcomes(),
                 output.chargedBytes(),
                 output.nextTimerMillis());
     }

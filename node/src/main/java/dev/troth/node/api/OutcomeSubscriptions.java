@@ -1,9 +1,11 @@
 package dev.troth.node.api;
 
+import dev.troth.core.view.RoundUpdates;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.OutcomeBatch;
+import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.protocol.ApiErrors;
 import java.util.LinkedHashMap;
@@ -38,10 +40,10 @@ final class OutcomeSubscriptions {
     void publish(List<Event> events) {
         OutcomeBatch.Builder applied = OutcomeBatch.newBuilder();
         for (Event event : events) {
-            if (event.getParticipation().hasOutcomeApplied()) {
-                applied.addOutcomes(RoundOutcome.newBuilder()
-                        .setRoundId(event.getActorId())
-                        .setSummary(event.getParticipation().getOutcomeApplied()));
+            OutcomeSummary outcome = RoundUpdates.findOutcome(event.getParticipation());
+            if (outcome != null) {
+                applied.addOutcomes(
+                        RoundOutcome.newBuilder().setRoundId(event.getActorId()).setSummary(outcome));
             }
         }
         if (applied.getOutcomesCount() > 0) {

@@ -1,7 +1,9 @@
 package dev.troth.node.api;
 
 import dev.troth.core.view.PledgeView;
+import dev.troth.core.view.RoundView;
 import dev.troth.ledger.stream.BlockProofs;
+import dev.troth.ledger.stream.Receipts;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.SerialExecutor;
@@ -62,6 +64,12 @@ final class ReceiptReader {
         return location == null
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : readAll(List.of(location)).thenApply(receipts -> Optional.of(receipts.getFirst()));
+    }
+
+    /** Returns the home's receipt of the outcome, or that of an abandonment. The result is empty before either. */
+    CompletableFuture<Optional<Receipt>> readOutcome(RoundView view) {
+        CompletableFuture<Optional<Receipt>> receipt = read(view.getOutcomeLocation());
+        return view.isOutcomeForwarded() ? receipt.thenApply(found -> found.map(Receipts::unwrapForwarded)) : receipt;
     }
 
     CompletableFuture<Pledge> addReceipt(Pledge pledge, PledgeView view) {

@@ -117,7 +117,7 @@ final class RoundReads {
 
     /** Converts the result of a command. */
     CompletableFuture<Round> toRound(RoundView view) {
-        return receipts.read(view.getOutcomeLocation())
+        return receipts.readOutcome(view)
                 .thenApplyAsync(receipt -> createFullView(view, receipt), selectExecutor(view));
     }
 
@@ -254,7 +254,7 @@ final class RoundReads {
         if (view == null) {
             throw new ApiException(UnknownRounds.createError(replica, roundId));
         }
-        return receipts.read(view.getOutcomeLocation())
+        return receipts.readOutcome(view)
                 .thenAcceptAsync(
                         receipt -> {
                             if (!snapshot.agents().isEmpty()) {

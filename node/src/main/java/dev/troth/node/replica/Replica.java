@@ -141,6 +141,7 @@ public final class Replica implements ReplicaService {
     private final ProgressMonitor progress;
     private final Readiness readiness;
     private final OverdueEffectDecliner overdueEffects;
+    private final OutcomeForwarder outcomeForwarder;
     private final KeySetGuard keySetGuard;
     private final TokenLookup tokenLookup;
     private final MembershipProver membership;
@@ -255,6 +256,12 @@ public final class Replica implements ReplicaService {
                 stateTransfer::isCopyingHistory);
         overdueEffects =
                 new OverdueEffectDecliner(environment, replicaId, stages.publish(), links, clock, readiness, router);
+        outcomeForwarder = new OutcomeForwarder(
+                stages.publish(),
+                stages.archive(),
+                history,
+                router,
+                () -> replicaId.equals(log.getStatus().leaderId()));
         pipeline = new ExecutionPipeline(
                 stages,
                 new BlockSource(history, log, transfers),
@@ -611,6 +618,7 @@ public final class Replica implements ReplicaService {
         waiters.onPublished(block.height());
         readiness.onPublished(block.height());
         overdueEffects.onPublished(block.height());
+        outcomeForwarder.onPublished(block.output().unforwardedOutcomes());
     }
 
     private void trustOrganizations(Federation admitted) {
@@ -643,6 +651,7 @@ public final class Replica implements ReplicaService {
         groupHeap.checkOwnHeap();
         proposer.setGroupHeapBytes(groupHeap.getMajorityHeapBytes());
         overdueEffects.onTick();
+        outcomeForwarder.onTick();
         router.expireRequests(links.getMaxRoundTrip(links.getConnectedReplicaIds()));
         waiters.expireWaiters();
         readiness.probeLeader();

@@ -85,7 +85,8 @@ final class SlowOrganization {
             return null;
         }
         proposedMillis = nowMillis;
-        var input = machine.prepare(++height, createBlock(nowMillis), takeDeliveries(nowMillis), 0);
+        var input = machine.prepare(
+                ++height, createBlock(nowMillis), takeDeliveries(nowMillis), Federation.getDefaultInstance(), 0);
         long startNanos = THREADS.getCurrentThreadCpuTime();
         BlockOutput output = machine.execute(input);
         long foldNanos = THREADS.getCurrentThreadCpuTime() - startNanos;

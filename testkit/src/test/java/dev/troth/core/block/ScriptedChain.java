@@ -64,6 +64,7 @@ public final class ScriptedChain {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Long.MAX_VALUE,
                 /* commonDeadlineMillis= */ 0,
                 List.of(),
