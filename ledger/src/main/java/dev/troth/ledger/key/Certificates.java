@@ -11,6 +11,7 @@ import dev.troth.proto.ReplicaSignature;
 import dev.troth.protocol.json.InputErrors;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Checks a certificate against the keys of one epoch. */
 public final class Certificates {
@@ -29,6 +30,16 @@ public final class Certificates {
                         keySet.getMembers(index).getPublicKey(),
                         Signatures.HEADER_CONTEXT.concat(headerBytes),
                         signature.getSignature());
+    }
+
+    /** Returns whether a key of {@code keySet} has signed {@link #getSignedHeader}. A key's index can differ between epochs. */
+    public static boolean hasSignerIn(Certificate certificate, KeySet keySet) {
+        return certificate.getSignaturesList().stream()
+                .limit(KeySets.MAX_MEMBER_COUNT)
+                .flatMap(signature -> IntStream.range(0, keySet.getMembersCount())
+                        .mapToObj(index ->
+                                signature.toBuilder().setMemberIndex(index).build()))
+                .anyMatch(signature -> isValidSignature(keySet, getSignedHeader(certificate), signature));
     }
 
     /** Returns the header without checking any signature. */

@@ -248,16 +248,24 @@ public final class PeerStreams implements Projection {
      */
     public CompletableFuture<SortedMap<String, ReceptionReport>> surveyPeers(List<String> peerIds) {
         surveyCount.incrementAndGet();
-        return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.UNREACHABLE)
+        return new PeerSurvey(
+                        context,
+                        sendExecutor,
+                        peerIds,
+                        PeerSurvey.Goal.UNREACHABLE,
+                        context.getKeySet().getEpoch())
                 .start()
                 .whenComplete((_, _) -> surveyCount.decrementAndGet());
     }
 
-    /** As {@link #surveyPeers}, for every known peer. It takes any report, and does not affect the other replicas. */
-    public CompletableFuture<SortedMap<String, ReceptionReport>> collectReceptionReports() {
+    /**
+     * As {@link #surveyPeers}, for every known peer. It takes any report, and does not affect the other replicas. A report has the
+     * certificate that ends {@code keyEpoch} of this organization, if its peer has that.
+     */
+    public CompletableFuture<SortedMap<String, ReceptionReport>> collectReceptionReports(long keyEpoch) {
         List<String> peerIds =
                 getPeerStatuses().stream().map(PeerStatus::getOrganizationId).toList();
-        return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.ANY_REPORT).start();
+        return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.ANY_REPORT, keyEpoch).start();
     }
 
     /** Returns false only if the leader has had no working route from that organization, or that one none from this, for some seconds. */

@@ -46,12 +46,14 @@ final class PeerSurvey {
     private final SerialExecutor executor;
     private final List<String> peerIds;
     private final Goal goal;
+    private final long keyEpoch;
     private final Map<Target, Connection> connections = new LinkedHashMap<>();
     private final SortedMap<String, ReceptionReport> reports = new TreeMap<>();
     private final CompletableFuture<SortedMap<String, ReceptionReport>> result = new CompletableFuture<>();
 
-    PeerSurvey(PeerContext context, SerialExecutor executor, List<String> peerIds, Goal goal) {
+    PeerSurvey(PeerContext context, SerialExecutor executor, List<String> peerIds, Goal goal, long keyEpoch) {
         this.goal = goal;
+        this.keyEpoch = keyEpoch;
         this.context = context;
         this.executor = executor;
         this.peerIds = peerIds;
@@ -76,6 +78,7 @@ final class PeerSurvey {
                     .setSender(context.getOrganizationId())
                     .setReceiver(peerId)
                     .setAsksForReception(true)
+                    .setSenderKeyEpoch(keyEpoch)
                     .build();
             for (Member member : context.listPeerMembers(peerId)) {
                 connections

@@ -2,6 +2,7 @@ package dev.troth.node.peer;
 
 import dev.troth.node.runtime.Connection;
 import dev.troth.proto.ReceptionReport;
+import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,7 @@ final class ReceptionReporter {
         this.readBarrier = readBarrier;
     }
 
-    void sendReport(Connection connection) {
+    void sendReport(Connection connection, StreamRequest request) {
         String peerId = connection.getRemoteOrganizationId();
         StreamReceiver receiver = receiverSupplier.get();
         if (receiver == null || connection.getQueuedBytes() > MAX_QUEUED_BYTES || !pendingPeerIds.add(peerId)) {
@@ -41,7 +42,7 @@ final class ReceptionReporter {
                 .get()
                 .whenComplete((_, failure) -> receiveExecutor.execute(() -> {
                     pendingPeerIds.remove(peerId);
-                    ReceptionReport report = failure == null ? receiver.createReceptionReport(peerId) : null;
+                    ReceptionReport report = failure == null ? receiver.createReceptionReport(peerId, request) : null;
                     if (report != null) {
                         connection.send(StreamResponse.newBuilder()
                                 .setReception(report)

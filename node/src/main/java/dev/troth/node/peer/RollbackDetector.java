@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,7 +128,7 @@ final class RollbackDetector {
         if (StreamSuspensions.isSuspension(conflict) || description.endsWith(UNCONFIRMED_ROTATION_SUFFIX)) {
             suspensions.restoreSuspension(stored.peerId(), conflict);
         } else if (description.endsWith(SEVERAL_PEERS_SUFFIX)
-                || hasCurrentSigner(conflict.getFirst(), state.getKeySet())) {
+                || Certificates.hasSignerIn(conflict.getFirst(), state.getKeySet())) {
             haltReplica(conflict);
         }
     }
@@ -228,7 +227,7 @@ final class RollbackDetector {
                 ConflictEvidence.newBuilder().setFirst(certificate).setSecond(own);
         // A relay that holds the retired keys could have inserted the certificate.
         boolean isDirect = remoteId.equals(peerId);
-        if (hasCurrentSigner(certificate, state.getKeySet())) {
+        if (Certificates.hasSignerIn(certificate, state.getKeySet())) {
             storeAndHalt(peerId, conflict.setDescription(description).build());
         } else if (!isDirect || !isConfirmationOverdue(peerId, header.getKeyEpoch())) {
             evidence.add(
@@ -266,16 +265,6 @@ final class RollbackDetector {
 
     private static boolean mayDescendFrom(BlockHeader header, ChainState state) {
         return header.getHeight() > state.getHeight() && header.getTimeMillis() >= state.getTimeMillis();
-    }
-
-    /** Tries each member, because a key's index can differ between epochs. */
-    private static boolean hasCurrentSigner(Certificate certificate, KeySet keySet) {
-        return certificate.getSignaturesList().stream()
-                .flatMap(signature -> IntStream.range(0, keySet.getMembersCount())
-                        .mapToObj(index ->
-                                signature.toBuilder().setMemberIndex(index).build()))
-                .anyMatch(signature ->
-                        Certificates.isValidSignature(keySet, Certificates.getSignedHeader(certificate), signature));
     }
 
     private boolean isArchived(long height, Certificate certificate) {

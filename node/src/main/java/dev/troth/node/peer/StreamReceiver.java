@@ -4,6 +4,7 @@ import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.InboxState;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.GroupReport;
 import dev.troth.proto.Organization;
@@ -12,6 +13,7 @@ import dev.troth.proto.ReceptionReport;
 import dev.troth.proto.RelayedResponse;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.Slice;
+import dev.troth.proto.StreamRequest;
 import dev.troth.proto.StreamResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,11 +201,18 @@ final class StreamReceiver {
     }
 
     @Nullable
-    ReceptionReport createReceptionReport(String sender) {
+    ReceptionReport createReceptionReport(String sender, StreamRequest request) {
         ReceivedStream stream = streams.get(sender);
-        return stream == null || stopped || context.getRetirements().isRetired(sender)
-                ? null
-                : stream.createReceptionReport(context.getInboxState().getReceivedCount(sender));
+        if (stream == null || stopped || context.getRetirements().isRetired(sender)) {
+            return null;
+        }
+        InboxState inbox = context.getInboxState();
+        ReceptionReport report = stream.createReceptionReport(inbox.getReceivedCount(sender));
+        List<Certificate> epochEnds = inbox.getKeyHistory(sender);
+        long epoch = request.getSenderKeyEpoch();
+        return report != null && request.hasSenderKeyEpoch() && epoch >= 0 && epoch < epochEnds.size()
+                ? report.toBuilder().setEpochEnd(epochEnds.get((int) epoch)).build()
+                : report;
     }
 
     void requestFlush(String sender) {

@@ -203,7 +203,7 @@ final class StreamServer {
         @Override
         public void onMessage(StreamRequest request) {
             if (request.getAsksForReception() && isSameFederation(request)) {
-                reporter.sendReport(connection);
+                reporter.sendReport(connection, request);
                 return;
             }
             if (!getSiblings().contains(this) || !isSameFederation(request) || !isAllowed(request)) {

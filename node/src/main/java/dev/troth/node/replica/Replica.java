@@ -34,6 +34,7 @@ import dev.troth.node.replica.admin.MembershipProver;
 import dev.troth.node.replica.admin.MemorySettingPoller;
 import dev.troth.node.replica.admin.RulesActivator;
 import dev.troth.node.replica.admin.SiteRecovery;
+import dev.troth.node.replica.admin.SnapshotCheck;
 import dev.troth.node.replica.admin.TokenLookup;
 import dev.troth.node.replica.archive.ArchiveRepair;
 import dev.troth.node.replica.archive.ArchiveScrubber;
@@ -146,6 +147,7 @@ public final class Replica implements ReplicaService {
     private final TokenLookup tokenLookup;
     private final MembershipProver membership;
     private final DiskDeclarations declarations;
+    private final SnapshotCheck snapshotCheck;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
     private volatile @Nullable SpareBlockCopier spareCopier;
@@ -281,12 +283,13 @@ public final class Replica implements ReplicaService {
                 nonce -> new MembershipChallenge(config.federation().getId(), config.organizationId(), nonce),
                 () -> history.getKeyHistory(config.organizationId()));
         initialCertifiedHeight = Math.max(archive.getHeight(), executor.getLoadedHeight());
+        snapshotCheck = new SnapshotCheck(peers, log);
         declarations = new DiskDeclarations(
                 environment.openDisk(DiskDeclarations.DIRECTORY_NAME),
                 environment.getRandom(),
                 replicaId,
                 log,
-                new SiteRecovery(config.federation(), history, initialCertifiedHeight, peers, log),
+                new SiteRecovery(config.federation(), history, initialCertifiedHeight, peers, log, snapshotCheck),
                 router,
                 stages.publish());
         peers.setContacts(config.peerContacts());
@@ -657,6 +660,7 @@ public final class Replica implements ReplicaService {
         readiness.probeLeader();
         certificates.onTick();
         peers.setHasCompleteCopy(readiness.hasCompleteCopy());
+        snapshotCheck.onTick();
         if (readiness.isCaughtUp()) {
             declarations.submitPendingBatches();
         }

@@ -1,6 +1,7 @@
 package dev.troth.node.replication;
 
 import dev.troth.ledger.key.KeySets;
+import dev.troth.ledger.key.Majority;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
@@ -37,17 +38,24 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
         return findArchiveRefusal(acceptsDataLoss);
     }
 
-    /** Returns nothing unless this replica waits with a lost disk, in a group that has a history. */
+    /** Returns nothing unless this replica is recovering, in a group that has a history. */
     Optional<RemainingHistory> findRemainingHistory() {
-        if (recovery.isRecovered() || recovery.hasKeptOwnDisk() || !recovery.isHistoryKnown()) {
+        if (recovery.isRecovered() || !recovery.isHistoryKnown()) {
             return Optional.empty();
         }
         long lastHeight = recovery.getStates().values().stream()
                 .mapToLong(state -> Math.max(state.getLastLogHeight(), state.getCertifiedHeight()))
                 .max()
                 .orElseThrow();
-        return Optional.of(
-                new RemainingHistory(lastHeight, recovery.getCertifiedHeight(), recovery.mayLackCommittedEntries()));
+        int voterCount = recovery.getVoterIds().size();
+        return Optional.of(new RemainingHistory(
+                lastHeight,
+                recovery.getCertifiedHeight(),
+                recovery.getLatestKeySet(),
+                recovery.hasKeptOwnDisk(),
+                new Majority(voterCount)
+                        .isReachedBy(voterCount - recovery.getSilentVoterIds().size()),
+                recovery.mayLackCommittedEntries()));
     }
 
     /** Returns why the group cannot continue from this replica's history, whatever its peers have seen, or null if it can. */

@@ -57,6 +57,7 @@ final class GroupMember {
     private final @Nullable LogPosition certifiedPosition;
 
     private final DeclarationRules declarationRules;
+    private final BlockComparison comparison;
     private final Map<String, Long> answeredIncarnations = new TreeMap<>();
 
     /**
@@ -109,6 +110,7 @@ final class GroupMember {
         recovery = new Recovery(replicaId, describeState().build());
         declarationRules =
                 new DeclarationRules(replicaId, recovery, local.store().getLoss());
+        comparison = new BlockComparison(replicaId, recovery, executor, this::readInputsHash);
         gate = new QuorumGate(environment.getRandom());
         incarnation = environment.getRandom().nextLong();
         executor.execute(this::requestAnswers);
@@ -133,6 +135,7 @@ final class GroupMember {
                 return;
             }
             recovery.addAnswer(senderId, probe.getState());
+            comparison.recordReply(senderId, probe);
             if (recovery.isFirstStart()) {
                 local.membership().saveMemberDirectory();
                 local.store().clearLoss();
@@ -163,10 +166,21 @@ final class GroupMember {
     }
 
     void rewriteLog() {
-        local.store()
-                .rewriteLog(
-                        participant == null ? restored.getContents() : participant.getContents(),
-                        local.archiveReader());
+        local.store().rewriteLog(getContents(), local.archiveReader());
+    }
+
+    private LogContents getContents() {
+        return participant == null ? restored.getContents() : participant.getContents();
+    }
+
+    /** Returns an empty string if the log has no block at {@code height}. */
+    private ByteString readInputsHash(long height) {
+        ByteString block = getContents().readBlock(height);
+        return block == null ? ByteString.EMPTY : Hashes.hashInputs(block);
+    }
+
+    BlockComparison getComparison() {
+        return comparison;
     }
 
     void enableMirroring() {
@@ -223,10 +237,9 @@ final class GroupMember {
         boolean continuesLog = recovery.hasLogWithCertifiedBlocks();
         for (var entry : unarchivedHeaders.entrySet()) {
             long height = entry.getValue().getHeight();
-            ByteString block = height > certifiedHeight && continuesLog ? restored.readBlock(height) : null;
+            ByteString hash = height > certifiedHeight && continuesLog ? readInputsHash(height) : ByteString.EMPTY;
             // A block has a random salt and its leader's term, so equal inputs imply an equal log up to that height.
-            if (block == null
-                    || !Hashes.hashInputs(block).equals(entry.getValue().getInputsHash())) {
+            if (hash.isEmpty() || !hash.equals(entry.getValue().getInputsHash())) {
                 return entry.getKey() + " has received a block at height=" + height
                         + " that this replica lacks (it ends at height="
                         + (continuesLog ? restored.getLastHeight() : certifiedHeight)
@@ -327,7 +340,10 @@ final class GroupMember {
         }
         TreeSet<String> targetIds = new TreeSet<>(recovery.getVoterIds());
         targetIds.addAll(GroupMesh.getMemberIds(mesh.getKeySet()));
-        StateProbe request = StateProbe.newBuilder().setNonce(incarnation).build();
+        StateProbe request = StateProbe.newBuilder()
+                .setNonce(incarnation)
+                .setComparedHeight(comparison.getRequestedHeight())
+                .build();
         targetIds.forEach(targetId -> mesh.send(targetId, GroupChannel.RECOVERY, request.toByteString()));
         catchUpRequestCount = recovery.isCatchingUp() ? catchUpRequestCount + 1 : 0;
         executor.schedule(
@@ -359,10 +375,11 @@ final class GroupMember {
         if (Long.valueOf(request.getNonce()).equals(declaredIncarnations.get(senderId))) {
             state.setDeclaredDisks(declaredDisks);
         }
-        mesh.send(
-                senderId,
-                GroupChannel.RECOVERY,
-                request.toBuilder().setState(state).build().toByteString());
+        StateProbe.Builder reply = request.toBuilder().setState(state);
+        if (request.getComparedHeight() > 0) {
+            reply.setComparedInputsHash(readInputsHash(request.getComparedHeight()));
+        }
+        mesh.send(senderId, GroupChannel.RECOVERY, reply.build().toByteString());
     }
 
     private boolean lacksSigningKey() {

@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import com.google.protobuf.ByteString;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
@@ -9,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in memory that refers to records of the write-ahead log.
@@ -39,5 +42,15 @@ record LogContents(List<LoggedBlock> committedBlocks, List<LogEntry> entries) {
                 LongStream.rangeClosed(log.snapshotIndex() + 1, log.lastLogOrSnapshotIndex())
                         .mapToObj(log::getLogEntry)
                         .toList());
+    }
+
+    /** Returns the data of the block at {@code height}, committed or not, or null if the log lacks it. */
+    @Nullable
+    ByteString readBlock(long height) {
+        return Stream.concat(entries.stream().map(LogEntry::getOperation), committedBlocks.stream())
+                .filter(operation -> operation instanceof LoggedBlock block && block.getHeight() == height)
+                .findFirst()
+                .map(block -> ((LoggedBlock) block).readData())
+                .orElse(null);
     }
 }

@@ -181,6 +181,19 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> findConflictingReplica(BlockHeader header) {
+        var result = new CompletableFuture<Optional<String>>();
+        // A plain task halts the replica on a disk error, which a future's stage would capture.
+        executor.execute(() -> {
+            var _ = Objects.requireNonNull(member)
+                    .getComparison()
+                    .findConflictingReplica(header)
+                    .thenAccept(result::complete);
+        });
+        return result;
+    }
+
+    @Override
     public CompletableFuture<Void> checkSiteRecovery() {
         return applyDeclaration(started -> started.findSiteRefusal(Map.of()), _ -> {});
     }

@@ -75,8 +75,11 @@ public interface ReplicatedLog {
     /** Fails as {@link #recoverSite} would for any peers, and changes nothing. */
     CompletableFuture<Void> checkSiteRecovery();
 
-    /** Fails as {@link #declareDiskIntact} would, and changes nothing. The result is empty unless this replica has lost its disk. */
+    /** Fails as {@link #declareDiskIntact} would, and changes nothing. The result is empty unless this replica is recovering. */
     CompletableFuture<Optional<RemainingHistory>> checkDiskDeclaration(boolean acceptsDataLoss);
+
+    /** Returns the member with the most recent log, if that has another block at the height of {@code header}. It takes up to 2 s. */
+    CompletableFuture<Optional<String>> findConflictingReplica(BlockHeader header);
 
     /**
      * Makes all members continue from this replica's history, unless its log lacks a block of {@code unarchivedHeaders}: each peer's

@@ -2,7 +2,6 @@ package dev.troth.node.replication;
 
 import static dev.troth.node.replication.EntryCodec.MODELS;
 
-import com.google.protobuf.ByteString;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftRecord;
 import dev.troth.proto.RaftSnapshot;
@@ -103,21 +102,6 @@ final class RestoredLog {
             }
         }
         return new LogPosition(snapshot.getTerm(), snapshot.getIndex());
-    }
-
-    /** Returns the data of the block at {@code height}, committed or not, or null if the log lacks it. */
-    @Nullable
-    ByteString readBlock(long height) {
-        for (LogEntry entry : entries.values()) {
-            if (entry.getOperation() instanceof LoggedBlock block && block.getHeight() == height) {
-                return block.readData();
-            }
-        }
-        return getTail().stream()
-                .filter(block -> block.getHeight() == height)
-                .findFirst()
-                .map(LoggedBlock::readData)
-                .orElse(null);
     }
 
     LogContents getContents() {

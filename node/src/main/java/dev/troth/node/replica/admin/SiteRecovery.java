@@ -34,7 +34,12 @@ import java.util.function.Consumer;
  * @param initialHeight the highest certified block with which this replica started
  */
 public record SiteRecovery(
-        Federation federationFile, BlockHistory history, long initialHeight, PeerStreams peers, ReplicatedLog log) {
+        Federation federationFile,
+        BlockHistory history,
+        long initialHeight,
+        PeerStreams peers,
+        ReplicatedLog log,
+        SnapshotCheck snapshotCheck) {
     /**
      * Fails with an {@code ApiException} and changes nothing, or else calls {@code beforeEffect} first, with those of
      * {@code lostPeerIds} that have not answered. The caller must retire them.
@@ -59,7 +64,7 @@ public record SiteRecovery(
     }
 
     /**
-     * Fails if this replica has lost its disk, and a peer may hold a block that the members lack. Otherwise returns those of
+     * Fails if this replica is recovering, and a peer holds or, beside a lost disk, may hold a block that the members lack. Otherwise returns those of
      * {@code lostPeerIds} that the caller must retire.
      */
     CompletableFuture<List<String>> checkDiskDeclaration(boolean acceptsDataLoss, List<String> lostPeerIds) {
@@ -67,7 +72,14 @@ public record SiteRecovery(
             if (beforeSurvey.isEmpty()) {
                 return CompletableFuture.completedFuture(List.of());
             }
-            return peers.collectReceptionReports()
+            if (beforeSurvey.get().hasKeptDisk()) {
+                return snapshotCheck
+                        .findLatestBlock(beforeSurvey.get())
+                        .thenCompose(latest -> latest.map(block -> checkKeptDisk(acceptsDataLoss, block))
+                                .orElseGet(() -> CompletableFuture.completedFuture(null)))
+                        .thenApply(_ -> List.<String>of());
+            }
+            return peers.collectReceptionReports(beforeSurvey.get().keySet().getEpoch())
                     .thenCompose(reports -> log.checkDiskDeclaration(acceptsDataLoss)
                             .thenApply(remaining -> remaining.isEmpty()
                                     ? List.<String>of()
@@ -75,18 +87,43 @@ public record SiteRecovery(
         });
     }
 
+    private CompletableFuture<Void> checkKeptDisk(boolean acceptsDataLoss, SnapshotCheck.ReceivedBlock block) {
+        long height = block.header().getHeight();
+        return log.checkDiskDeclaration(acceptsDataLoss).thenCompose(remaining -> {
+            if (remaining.isEmpty() || height <= remaining.get().certifiedHeight()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            requireHeight(block.peerId(), block.header(), remaining.get());
+            return log.findConflictingReplica(block.header()).thenAccept(replicaId -> {
+                if (replicaId.isPresent()) {
+                    throw createForkRefusal(
+                            block.peerId(),
+                            height,
+                            "the most recent log, at " + replicaId.get() + ", has another block there");
+                }
+            });
+        });
+    }
+
+    private static void requireHeight(String peerId, BlockHeader header, RemainingHistory remaining) {
+        if (header.getHeight() > remaining.lastHeight()) {
+            throw createForkRefusal(
+                    peerId,
+                    header.getHeight(),
+                    "the replicas that have answered end at height=" + remaining.lastHeight());
+        }
+    }
+
+    private static ApiException createForkRefusal(String peerId, long height, String contradiction) {
+        return createRefusal(peerId + " has received a block at height=" + height + ", and " + contradiction
+                + ", so this declaration would begin a second history. Start the other members, or restore a backup"
+                + " that has this block. If none exists, the other organizations must run `troth organization retire`");
+    }
+
     private List<String> checkReports(
             Map<String, ReceptionReport> reports, RemainingHistory remaining, List<String> lostPeerIds) {
         Map<String, BlockHeader> headers = parseHeaders(reports);
-        headers.forEach((peerId, header) -> {
-            if (header.getHeight() > remaining.lastHeight()) {
-                throw createRefusal(
-                        peerId + " has received a block at height=" + header.getHeight()
-                                + ", and the replicas that have answered end at height=" + remaining.lastHeight()
-                                + ", so this declaration would begin a second history. Start the other members, or restore a backup"
-                                + " that has this block. If none exists, the other organizations must run `troth organization retire`");
-            }
-        });
+        headers.forEach((peerId, header) -> requireHeight(peerId, header, remaining));
         if (!remaining.mayLackBlocks()) {
             return List.of();
         }

@@ -32,6 +32,7 @@ import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
+import dev.troth.proto.StreamResponse;
 import dev.troth.proto.TransferResponse;
 import dev.troth.proto.TransferTraffic;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -151,22 +153,90 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertDiskRefusal("federation file lacks");
     }
 
-    /** Passes while the declaration of a kept disk asks no peer. */
-    @Test
-    @Tag("known-issue")
-    void forksIfASnapshotIsDeclaredAlthoughThePeerHasALaterBlock() {
-        SimulatedReplica rolledBack = pair.getFirst();
-        SimulatedStorage.Snapshot snapshot = takeSnapshot(rolledBack);
+    /** The peer is cut off either until the declaration, or only from then on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesToDeclareASnapshotIfThePeerHasALaterBlock(boolean isPeerReachableFirst) {
+        SimulatedStorage.Snapshot snapshot = takeSnapshot(pair.getFirst());
         sendPledgeWithoutSurvivor();
-        pair.getLast().decommission();
-        Runnable restart = rolledBack.beginOutage(SimulatedMachine::losePower);
-        restoreMachine(rolledBack, snapshot);
+        restoreSnapshotBesideDeadMember(snapshot);
+        if (!isPeerReachableFirst) {
+            network.isolate(home.getMachines());
+        }
+        simulation.runFor(ofSeconds(10));
         network.heal();
-        restart.run();
+        if (isPeerReachableFirst) {
+            network.isolate(home.getMachines());
+        }
+
+        assertSnapshotRefusal("org-1 has received a block at height=" + getReceivedHeight());
+    }
+
+    @Test
+    void refusesToDeclareASnapshotIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight() {
+        survivor = participant.findLeader();
+        SimulatedReplica rolledBack = participant.getReplicas().stream()
+                .filter(replica -> !replica.equals(survivor))
+                .findFirst()
+                .orElseThrow();
+        SimulatedStorage.Snapshot snapshot = takeSnapshot(rolledBack);
+        appendUncommittedBlocksAtSurvivor();
+        call(rolledBack, submit("other-branch"));
+        restoreSnapshotBesideDeadMember(snapshot);
         simulation.runFor(ofSeconds(5));
 
-        assertThatThrownBy(() -> await(declare(rolledBack, createRequest())))
-                .hasStackTraceContaining("was certified with two different headers");
+        assertSnapshotRefusal("the most recent log, at " + survivor.getId() + ", has another block there");
+    }
+
+    @Test
+    void refusesToDeclareASnapshotThatKnowsNoSignerOfThePeersLastBlock() {
+        SimulatedStorage.Snapshot snapshot = takeSnapshot(pair.getFirst());
+        network.isolate(List.of(survivor.getMachine()));
+        KeySet.Builder next = participant.getKeySet().toBuilder();
+        for (Member.Builder member : next.getMembersBuilderList()) {
+            if (!member.getId().equals(survivor.getId())) {
+                member.setPublicKey(participant.generateKey(member.getId()).getPublicKey());
+                KeySet keySet = next.setEpoch(next.getEpoch() + 1).build();
+                call(pair.getFirst(), service -> service.changeKeySet(ADMIN, keySet));
+                simulation.runFor(ofSeconds(5));
+            }
+        }
+        call(pair.getFirst(), submit("signed-by-new-keys"));
+        restoreSnapshotBesideDeadMember(snapshot);
+        simulation.runFor(ofSeconds(5));
+
+        assertSnapshotRefusal("org-1 has received a block at height=");
+    }
+
+    @Test
+    void declaresAnIntactDiskAlthoughThePeerReportsAForgedBlock() {
+        var forgedCount = new AtomicInteger();
+        network.setFrameInterceptor((sender, receiver, frame) -> {
+            if (!home.getMachines().contains(sender) || home.getMachines().contains(receiver)) {
+                return List.of(frame);
+            }
+            ByteString forged = forgeReportedHeight(frame);
+            forgedCount.addAndGet(forged.equals(frame) ? 0 : 1);
+            return List.of(forged);
+        });
+        restoreSnapshotBesideDeadMember(takeSnapshot(pair.getFirst()));
+        simulation.runFor(ofSeconds(5));
+
+        await(declare(pair.getFirst(), createRequest()));
+
+        assertThat(forgedCount).hasPositiveValue();
+        assertThatPledgesClear();
+    }
+
+    @Test
+    void declaresAnIntactDiskWhileThePeerIsSilent() {
+        restoreSnapshotBesideDeadMember(takeSnapshot(pair.getFirst()));
+        network.isolate(home.getMachines());
+        simulation.runFor(ofSeconds(5));
+
+        await(declare(pair.getFirst(), createRequest()));
+
+        waitUntilRecovered();
     }
 
     @Test
@@ -783,6 +853,39 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         network.isolate(List.of(survivor.getMachine()));
         simulation.runFor(ofSeconds(5));
         call(pair.getFirst(), submit("seen-by-the-peer"));
+    }
+
+    private void restoreSnapshotBesideDeadMember(SimulatedStorage.Snapshot snapshot) {
+        pair.getLast().decommission();
+        Runnable restart = pair.getFirst().beginOutage(SimulatedMachine::losePower);
+        restoreMachine(pair.getFirst(), snapshot);
+        network.heal();
+        restart.run();
+    }
+
+    private void assertSnapshotRefusal(String expectedText) {
+        assertThatThrownBy(() -> await(declare(pair.getFirst(), createRequest())))
+                .hasMessageContainingAll(expectedText, "would begin a second history");
+        simulation.runFor(ofSeconds(10));
+        assertThat(pair.getFirst().getStatus().getWaitReason()).contains("to report their logs");
+    }
+
+    /** Returns {@code frame} itself unless it has a reception report. */
+    private static ByteString forgeReportedHeight(ByteString frame) {
+        try {
+            StreamResponse.Builder response = StreamResponse.parseFrom(frame).toBuilder();
+            if (!response.hasReception()) {
+                return frame;
+            }
+            var certificate = response.getReceptionBuilder().getLastCertificateBuilder();
+            certificate.setHeader(Certificates.getTrustedHeader(certificate.build()).toBuilder()
+                    .setHeight(1_000_000)
+                    .build()
+                    .toByteString());
+            return response.build().toByteString();
+        } catch (InvalidProtocolBufferException _) {
+            return frame;
+        }
     }
 
     private void certifyUnseenBlocks() {
