@@ -3,9 +3,12 @@
 import base64
 import http.client
 import json
+import os
 import ssl
+import tempfile
 import unittest
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 from unittest import mock
 from urllib.parse import parse_qs, urlsplit
@@ -59,6 +62,12 @@ class MembershipTest(unittest.TestCase):
         self.enterContext(mock.patch.object(http.client, "HTTPSConnection", self.create_connection))
         self.handlers: list[ProofHandler] = [serve_proof(1, 1, 2)] * 4
         self.token_receivers: list[int] = []
+        self.down_indexes: set[int] = set()
+        self.reset_state_home()
+
+    def reset_state_home(self) -> None:
+        self.state_home = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=str(self.state_home)))
 
     def advance_time(self, seconds: float) -> None:
         self.clock.return_value += seconds
@@ -80,6 +89,8 @@ class MembershipTest(unittest.TestCase):
             connection.getresponse.return_value = mock.Mock(status=status, read=lambda *_: json.dumps(document))
 
         connection.request = send_request
+        if index in self.down_indexes:
+            connection.connect.side_effect = ConnectionRefusedError
         return connection
 
     def create_client(self, *indexes: int, rules_version: int = 3) -> Client:
@@ -103,7 +114,9 @@ class MembershipTest(unittest.TestCase):
         for behavior, handler in behaviors.items():
             with self.subTest(behavior):
                 self.handlers[0] = handler
+                self.reset_state_home()
                 self.assertRaisesRegex(ApiError, "replica-0 has been removed", self.create_client(0).get_resource, "b")
+                self.reset_state_home()
                 self.create_client(0, 1).get_resource("battery")
                 self.assertEqual(set(self.token_receivers), {1})
 
@@ -111,6 +124,34 @@ class MembershipTest(unittest.TestCase):
         self.handlers = [serve_proof(0, 0), *[mock.Mock(side_effect=ConnectionRefusedError)] * 3]
         self.assertRaisesRegex(ApiError, "only 1 of the 3 members", self.create_client(0).get_resource, "battery")
         self.assertEqual(self.token_receivers, [])
+
+    def test_names_missing_majority_if_last_attempt_finds_replica_down(self) -> None:
+        self.handlers[0] = serve_proof(0, 0)
+        self.down_indexes = {1, 2}
+        with mock.patch("time.sleep", lambda _: self.advance_time(15)):
+            client = self.create_client(0, 1)
+            self.assertRaisesRegex(ApiError, "no majority confirms the members: only 1 of", client.get_resource, "b")
+
+    def test_remembers_removal_in_next_process(self) -> None:
+        self.create_client(1).get_resource("battery")
+        self.handlers = [serve_proof(0, 0, 1)] * 4
+        self.assertRaisesRegex(ApiError, "replica-0 has been removed", self.create_client(0).get_resource, "battery")
+        self.assertRaisesRegex(ApiError, f"delete {self.state_home}", self.create_client(1).get_resource, "battery")
+        self.assertEqual(self.token_receivers, [1])
+
+    def test_replaces_damaged_stored_epoch(self) -> None:
+        self.create_client(1).get_resource("battery")
+        [path] = self.state_home.rglob("0.json")
+        path.write_text("{")
+        with self.assertLogs("troth", "WARNING"):
+            self.create_client(1).get_resource("battery")
+        self.assertEqual(json.loads(path.read_text()), certify_replacement())
+
+    def test_works_without_writable_state_directory(self) -> None:
+        (self.state_home / "troth").touch()
+        with self.assertLogs("troth", "WARNING"):
+            self.create_client(0, 1).get_resource("battery")
+        self.assertEqual(self.token_receivers, [1])
 
     def test_learns_of_removal_after_30_seconds_and_never_forgets_it(self) -> None:
         client = self.create_client(0)

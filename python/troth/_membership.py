@@ -3,6 +3,7 @@
 import http.client
 import json
 import math
+import os
 import secrets
 import ssl
 import threading
@@ -13,6 +14,7 @@ from typing import Any, cast
 from urllib.parse import urlsplit
 
 from ._ed25519 import is_valid_signature
+from ._key_history_store import KeyHistoryStore
 from ._proof_json import JsonObject, get_bytes, get_object, get_objects, get_uint, require
 from .errors import VerificationError
 from .federation import Federation, KeyHistory
@@ -34,11 +36,14 @@ class MembershipGuard:
         self,
         federation: Federation,
         organization_id: str,
+        state_directory: str | os.PathLike[str] | None,
         addresses: Sequence[str],
         create_connection: ConnectionFactory,
     ) -> None:
         self._history = KeyHistory(federation, organization_id)
+        self._store = KeyHistoryStore(self._history, state_directory)
         self._addresses = addresses
+        self._last_shortfall: str | None = None
         self._create_connection = create_connection
         self._lock = threading.Lock()
         self._valid_until = -math.inf
@@ -50,6 +55,7 @@ class MembershipGuard:
             raise ConnectionError("the token was not sent, because the membership proof is late")
         try:
             shortfall = self._renew_confirmation(address, deadline) if time.monotonic() >= self._valid_until else None
+            self._last_shortfall = shortfall
             replica_id = _read_replica_id(server, self._history.organization_id)
             if replica_id in self._history.former_member_ids:
                 raise ConnectionError(f"the token was not sent, because {replica_id} has been removed")
@@ -58,9 +64,14 @@ class MembershipGuard:
         finally:
             self._lock.release()
 
+    def get_shortfall(self) -> str | None:
+        """Returns why the last check found no majority, or None."""
+        return self._last_shortfall
+
     def _renew_confirmation(self, first_address: str, deadline: float) -> str | None:
         """Asks one replica after another until a majority has answered. Returns None then, and otherwise the reason."""
         start_time = time.monotonic()
+        self._store.extend_history()
         tally = _AttestationTally(self._history)
         descriptions: dict[str, str] = {}
         candidates = [first_address]
@@ -77,9 +88,11 @@ class MembershipGuard:
             known = [*self._addresses, *(urlsplit(url).netloc for url in self._history.key_set.urls)]
             candidates = [candidate for candidate in known if candidate and candidate not in descriptions]
         key_set = self._history.key_set
+        advice = f"; if a site recovery has lost that epoch, delete {self._store.directory} and restart the client"
         return (
             f"only {tally.count_members()} of the {len(key_set.member_ids)} members of"
             f" {self._history.organization_id} confirmed key epoch {key_set.epoch}: {descriptions}"
+            + (advice if key_set.epoch > 0 and tally.has_uncounted_attestation() else "")
         )
 
     def _request_proof(self, address: str, tally: "_AttestationTally", timeout: float) -> str:
@@ -99,7 +112,7 @@ class MembershipGuard:
         proof = json.loads(body)
         require(isinstance(proof, dict), "the response is not a JSON object")
         for epoch_end in get_objects(proof, "key_history"):
-            self._history.append_epoch_end(epoch_end)
+            self._store.append_epoch_end(epoch_end)
         attestations = get_objects(proof, "attestations")
         tally.add_attestations(attestations)
         return f"attestation_count={len(attestations)}"
@@ -127,17 +140,23 @@ class _AttestationTally:
             self._earlier_release_ids.add(replica_id)
 
     def count_members(self) -> int:
+        member_ids = self._history.key_set.member_ids
+        return len(self._find_signer_ids() | self._earlier_release_ids.intersection(member_ids))
+
+    def has_uncounted_attestation(self) -> bool:
+        return len(self._attestations) > len(self._find_signer_ids())
+
+    def _find_signer_ids(self) -> set[str]:
         history, key_set = self._history, self._history.key_set
         fields = ["troth.v1.EpochAttestation", history.federation.id, history.organization_id, str(key_set.epoch)]
         message = "\0".join([*fields, self.nonce]).encode()
-        signer_ids = {
+        return {
             key_set.member_ids[index]
             for epoch, index, signature in self._attestations
             if epoch == key_set.epoch
             and index < len(key_set.member_ids)
             and is_valid_signature(key_set.public_keys[index], signature, message)
         }
-        return len(signer_ids | self._earlier_release_ids.intersection(key_set.member_ids))
 
 
 def _read_replica_id(server: ssl.SSLSocket, organization_id: str) -> str | None:

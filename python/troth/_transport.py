@@ -141,6 +141,8 @@ class Transport:
             time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
         message = f"{request.method} {request.target} timed out; last failure: {last_failure}"
+        if self._guard and (shortfall := self._guard.get_shortfall()) and "the token was not sent" not in last_failure:
+            message += f"; no majority confirms the members: {shortfall}"
         raise UnknownResultError(message) if is_write else ApiError("UNAVAILABLE", message, retryable=True)
 
 

@@ -1,6 +1,7 @@
 """The API of one organization."""
 
 import copy
+import os
 import secrets
 import ssl
 import time
@@ -67,6 +68,9 @@ class Client:
 
     With `check_membership=False`, the client reaches a replica while no majority confirms the members, but sends its
     token to a removed replica too. Use it only with the URL of a known member. See journal/sdk-trust-anchors.md.
+
+    The client stores its organization's key history in `state_directory`, so that it still knows a removed replica
+    after a restart. The default is `$XDG_STATE_HOME/troth`, or else `~/.local/state/troth`.
     """
 
     def __init__(
@@ -79,6 +83,7 @@ class Client:
         timeout: float = 30.0,
         failover_timeout: float = 1.0,
         check_membership: bool = True,
+        state_directory: str | os.PathLike[str] | None = None,
     ) -> None:
         if not isinstance(federation, Federation):
             raise TypeError(f"federation must come from Federation.load(path), but is a {type(federation).__name__}")
@@ -86,7 +91,9 @@ class Client:
             raise ValueError(f"timeout={timeout} and failover_timeout={failover_timeout} must be positive")
         ssl_context = ssl.create_default_context(cadata=federation.get_ca_certificate(organization_id))
         urls = federation.get_urls(organization_id) if urls is None else urls
-        create_guard = partial(MembershipGuard, federation, organization_id) if check_membership else None
+        create_guard = (
+            partial(MembershipGuard, federation, organization_id, state_directory) if check_membership else None
+        )
         self._transport = Transport(urls, token, ssl_context, failover_timeout, create_guard)
         self._federation = copy.deepcopy(federation)
         self._organization_id = organization_id

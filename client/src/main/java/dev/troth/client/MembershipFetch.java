@@ -1,7 +1,9 @@
 package dev.troth.client;
 
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.key.AttestationTally;
 import dev.troth.ledger.key.KeyHistory;
+import dev.troth.ledger.key.KeyHistoryStore;
 import dev.troth.ledger.key.MembershipChallenge;
 import dev.troth.ledger.key.ReplicaName;
 import dev.troth.proto.Federation;
@@ -38,7 +40,12 @@ import org.jspecify.annotations.Nullable;
 final class MembershipFetch {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
-    record Context(Federation federation, String organizationId, List<URI> urls, ChannelFactory factory) {
+    record Context(
+            Federation federation,
+            String organizationId,
+            KeyHistoryStore store,
+            List<URI> urls,
+            ChannelFactory factory) {
         /** Returns an empty string if the server's certificate names no replica of this organization, as a proxy's. */
         String readReplicaId(CallCredentials.RequestInfo request) {
             SSLSession session =
@@ -66,14 +73,14 @@ final class MembershipFetch {
 
     MembershipFetch(Context context, KeyHistory history) {
         this.context = context;
+        String nonce = UUID.randomUUID().toString();
+        var challenge = new MembershipChallenge(context.federation().getId(), context.organizationId(), nonce);
+        this.tally = new AttestationTally(
+                challenge, history, context.store(), context.federation().getRulesVersion());
         this.request = ProveMembershipRequest.newBuilder()
-                .setNonce(UUID.randomUUID().toString())
-                .setKnownEpoch(history.getLatestKeySet().getEpoch())
+                .setNonce(nonce)
+                .setKnownEpoch(tally.getHistory().getLatestKeySet().getEpoch())
                 .build();
-        var challenge =
-                new MembershipChallenge(context.federation().getId(), context.organizationId(), request.getNonce());
-        this.tally =
-                new AttestationTally(challenge, history, context.federation().getRulesVersion());
     }
 
     CompletableFuture<Result> getResult() {
@@ -94,7 +101,7 @@ final class MembershipFetch {
         result.complete(createResult());
     }
 
-    private synchronized Result createResult() {
+    synchronized Result createResult() {
         return new Result(
                 tally.getHistory(),
                 tally.hasMajority()

@@ -1,6 +1,7 @@
 package dev.troth.client;
 
 import dev.troth.ledger.key.KeyHistory;
+import dev.troth.ledger.key.KeyHistoryStore;
 import dev.troth.proto.Federation;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
@@ -40,12 +41,18 @@ final class MembershipGuard implements ReplicaChannel.Guard {
     private @Nullable MembershipFetch openFetch;
     private @Nullable CompletableFuture<MembershipView> lastResult;
     private long lastEndNanos;
+    private String lastUnconfirmedReason = "";
     private boolean closed;
 
     /** {@code history} has the epoch 0 of {@code organizationId}. */
     MembershipGuard(
-            Federation federation, String organizationId, KeyHistory history, List<URI> urls, ChannelFactory factory) {
-        this.context = new MembershipFetch.Context(federation, organizationId, urls, factory);
+            Federation federation,
+            String organizationId,
+            KeyHistory history,
+            KeyHistoryStore store,
+            List<URI> urls,
+            ChannelFactory factory) {
+        this.context = new MembershipFetch.Context(federation, organizationId, store, urls, factory);
         this.scheduler = factory.getScheduler();
         this.history = history;
     }
@@ -88,6 +95,22 @@ final class MembershipGuard implements ReplicaChannel.Guard {
         return current.view();
     }
 
+    /** Returns why calls are held back, or an empty string if they are not, or no call has reached a replica. */
+    String describeWait() {
+        Confirmation current = confirmation;
+        if (current != null && scheduler.getNanos() - current.startNanos() < VALIDITY.toNanos()) {
+            return "";
+        }
+        MembershipFetch fetch;
+        synchronized (this) {
+            if (openFetch == null || !lastUnconfirmedReason.isEmpty()) {
+                return lastUnconfirmedReason;
+            }
+            fetch = openFetch;
+        }
+        return fetch.createResult().unconfirmedReason();
+    }
+
     private CompletableFuture<MembershipView> startFetch(ReplicaChannel channel, Duration hedgeDelay) {
         MembershipFetch fetch;
         CompletableFuture<MembershipView> result;
@@ -109,6 +132,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
     private synchronized MembershipView storeResult(MembershipFetch.Result result, long startNanos) {
         history = result.history();
         openFetch = null;
+        lastUnconfirmedReason = result.unconfirmedReason();
         lastEndNanos = scheduler.getNanos();
         var view = createView(result.unconfirmedReason());
         Confirmation previous = confirmation;

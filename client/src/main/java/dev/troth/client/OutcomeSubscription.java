@@ -44,7 +44,7 @@ public final class OutcomeSubscription implements AutoCloseable {
         var subscription = new OutcomeSubscription(pool, token, listener);
         ReplicaPool.runLater(
                 () -> {
-                    var error = new ApiException(CallErrors.createTimeoutError(timeout, null));
+                    var error = new ApiException(pool.createTimeoutError(timeout, null));
                     if (subscription.confirmation.completeExceptionally(error)) {
                         subscription.close();
                     }

@@ -228,7 +228,7 @@ public final class PledgeStream implements AutoCloseable {
         if (provisional != null) {
             complete(pledge, provisional);
         } else {
-            completeAsUnknown(pledge, CallErrors.createTimeoutError(timeout, pledge.lastError));
+            completeAsUnknown(pledge, pool.createTimeoutError(timeout, pledge.lastError));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.troth.client;
 
+import dev.troth.proto.ApiError;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -97,6 +98,17 @@ final class ReplicaPool implements AutoCloseable {
             throw new IllegalStateException("the client was built with disableMembershipCheck");
         }
         return guard.fetchView(getCurrent()).copy();
+    }
+
+    /** Also names a missing majority, which {@code lastError} lacks if its replica is down or its call is still held back. */
+    ApiError createTimeoutError(Duration timeout, @Nullable ApiError lastError) {
+        ApiError error = CallErrors.createTimeoutError(timeout, lastError);
+        String reason = guard == null ? "" : guard.describeWait();
+        return reason.isEmpty() || error.getMessage().contains(reason)
+                ? error
+                : error.toBuilder()
+                        .setMessage(error.getMessage() + "; no majority confirms the members: " + reason)
+                        .build();
     }
 
     Scheduler getScheduler() {

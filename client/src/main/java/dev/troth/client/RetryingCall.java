@@ -147,7 +147,7 @@ final class RetryingCall<Q, R> {
                             + method.getFullMethodName() + ", and no other gave a result within timeout="
                             + policy.timeout().toMillis() + " ms")));
         } else {
-            fail(CallErrors.createTimeoutError(policy.timeout(), lastError));
+            fail(pool.createTimeoutError(policy.timeout(), lastError));
         }
         var call = openCall;
         if (call != null) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.KeyHistory;
+import dev.troth.ledger.key.KeyHistoryStore;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Member;
 import dev.troth.proto.Organization;
@@ -28,6 +29,7 @@ public final class TrothClientBuilder {
     private @Nullable String organizationId;
     private boolean verifiesReceipts = true;
     private boolean checksMembership = true;
+    private @Nullable Path stateDirectory;
     private Scheduler scheduler = Scheduler.SYSTEM;
     private Duration timeout = Duration.ofSeconds(30);
     private Duration failoverTimeout = Duration.ofMillis(320);
@@ -99,6 +101,15 @@ public final class TrothClientBuilder {
         return this;
     }
 
+    /**
+     * Sets where the client stores its organization's key history, so that it still knows a removed replica after a restart.
+     * Default: {@code $XDG_STATE_HOME/troth}, or else {@code ~/.local/state/troth}.
+     */
+    public TrothClientBuilder setStateDirectory(Path stateDirectory) {
+        this.stateDirectory = stateDirectory;
+        return this;
+    }
+
     TrothClientBuilder setScheduler(Scheduler scheduler) {
         this.scheduler = scheduler;
         return this;
@@ -134,11 +145,17 @@ public final class TrothClientBuilder {
                 .toList();
         requireValidToken(token);
         KeyHistory history = checksMembership ? verifyInitialKeys(federation, own.getId()) : null;
+        var store = new KeyHistoryStore(
+                stateDirectory != null ? stateDirectory : KeyHistoryStore.resolveUserStateDirectory(System.getenv()),
+                federation,
+                own.getId());
         SslContext sslContext = createSslContext(trust.authorities());
         // Every argument is validated before the factory opens its selector.
         var factory = new ChannelFactory(
                 (url, eventLoop) -> ReplicaChannel.createConnection(url, sslContext, eventLoop), scheduler);
-        var guard = history == null ? null : new MembershipGuard(federation, own.getId(), history, parsedUrls, factory);
+        var guard = history == null
+                ? null
+                : new MembershipGuard(federation, own.getId(), history, store, parsedUrls, factory);
         return new TrothClient(
                 new ReplicaPool(parsedUrls, factory, guard, token, failoverTimeout),
                 token,

@@ -19,6 +19,9 @@ import dev.troth.proto.Organization;
 import io.grpc.Status;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Epoch 0 has the replicas 0, 1 and 2. In epoch 1, replica 3 has replaced replica 0. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -46,6 +50,9 @@ class TrustTest {
     private X509Bundle authority;
     private FakeReplica removed;
     private int initialRulesVersion = 3;
+
+    @TempDir
+    private Path stateDirectory;
 
     @BeforeEach
     void startReplicas() throws Exception {
@@ -145,6 +152,69 @@ class TrustTest {
     }
 
     @Test
+    void namesTheMissingMajorityIfTheTimeoutElapsesDuringTheCheck() throws InterruptedException {
+        var requests = new Semaphore(0);
+        var released = new CompletableFuture<MembershipProof>();
+        replicas.forEach(replica -> replica.membershipHandler = _ -> {
+            requests.release();
+            return released.join();
+        });
+        try (var client = newBuilder(0).setTimeout(ManualClock.CALL_TIMEOUT).build()) {
+            var status = client.getStatus();
+            requests.acquire();
+            clock.callExpiry.join().run();
+
+            assertThat(catchError(status).getMessage())
+                    .contains("no majority confirms the members", removed.getUrl() + ": no answer");
+        } finally {
+            released.complete(MembershipProof.getDefaultInstance());
+        }
+    }
+
+    @Test
+    void remembersARemovalInItsNextProcess() {
+        assertRemovalIsRemembered();
+    }
+
+    private void assertRemovalIsRemembered() {
+        assertServedBy(1);
+        serveProof(0, 0, 0, 1);
+
+        try (var client = newBuilder(0).build()) {
+            assertThatThrownBy(() -> await(client.getStatus()))
+                    .hasMessageContaining("org-01:replica-0 has been removed");
+        }
+        assertThat(removed.receivedAuthorizations).isEmpty();
+    }
+
+    @Test
+    void namesItsStoredHistoryIfTheOrganizationHasLostThatEpoch() {
+        assertServedBy(1);
+        IntStream.range(0, 4).forEach(index -> serveProof(index, 0, 0, 1));
+        try (var client = newBuilder(1).build()) {
+            assertThat(await(client.fetchMembership()).unconfirmedReason())
+                    .contains("delete " + stateDirectory.resolve("key-history"));
+        }
+    }
+
+    @Test
+    void replacesADamagedStoredEpoch() throws IOException {
+        assertServedBy(1);
+        try (Stream<Path> files = Files.walk(stateDirectory)) {
+            Files.writeString(files.filter(Files::isRegularFile).findFirst().orElseThrow(), "{");
+        }
+
+        assertRemovalIsRemembered();
+    }
+
+    @Test
+    void worksWithoutAWritableStateDirectory() throws IOException {
+        stateDirectory = Files.createFile(stateDirectory.resolve("regular-file"));
+
+        assertRemovalIsDetected();
+    }
+
+    @Test
     void combinesTheAttestationsOfReplicasThatCannotReachEachOther() {
         IntStream.range(1, 4).forEach(index -> serveProof(index, 1, index));
         serveProof(0, 0, 0);
@@ -234,7 +304,7 @@ class TrustTest {
         }
     }
 
-    /** It passes only while its fault exists. See journal/sdk-trust-anchors.md. */
+    /** It passes only while its fault exists: no client with this state directory has seen epoch 1. See journal/sdk-trust-anchors.md. */
     @Test
     @Tag("known-issue")
     void sendsItsTokenToARemovedReplicaWithAMajorityOfAnOldEpoch() {
@@ -245,8 +315,13 @@ class TrustTest {
 
     private void assertRemovalIsDetected() {
         try (var alone = newBuilder(0).build();
-                var client = newBuilder(0, 1).build();
-                var streaming = newBuilder(0, 1).disableReceiptVerification().build();
+                var client = newBuilder(0, 1)
+                        .setStateDirectory(stateDirectory.resolve("second"))
+                        .build();
+                var streaming = newBuilder(0, 1)
+                        .setStateDirectory(stateDirectory.resolve("third"))
+                        .disableReceiptVerification()
+                        .build();
                 PledgeStream stream = streaming.openPledgeStream()) {
             assertThatThrownBy(() -> await(alone.getStatus()))
                     .hasMessageContaining("org-01:replica-0 has been removed");
@@ -271,6 +346,7 @@ class TrustTest {
                 .setUrls(IntStream.of(replicaIndexes)
                         .mapToObj(index -> replicas.get(index).getUrl())
                         .toList())
+                .setStateDirectory(stateDirectory)
                 .setScheduler(clock)
                 .setFailoverTimeout(Duration.ofHours(1))
                 .setToken("secret");

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.troth.cli.common.FederationOptions;
 import dev.troth.cli.common.TimeOptions;
 import dev.troth.ledger.hash.Hashes;
-import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ConfigFiles;
 import dev.troth.protocol.TokenSecrets;
 import dev.troth.protocol.json.Times;
@@ -28,7 +27,7 @@ final class PendingSecret {
 
     /** Takes the secret of an unfinished command for {@code tokenId}, or generates one. */
     PendingSecret(FederationOptions options, String tokenId) {
-        file = getStateDirectory(options)
+        file = options.getStateDirectory()
                 .resolve("pending-tokens")
                 .resolve(Hashes.toHex(Hashes.sha256(
                         ByteString.copyFromUtf8(options.readFederation().getId() + ":" + tokenId))));
@@ -71,22 +70,5 @@ final class PendingSecret {
         if (Files.exists(file)) {
             Files.deleteIfExists(file);
         }
-    }
-
-    private static Path getStateDirectory(FederationOptions options) {
-        Cluster cluster = options.openCluster();
-        if (cluster != null) {
-            return cluster.getDirectory();
-        }
-        return resolveUserStateDirectory(System.getenv());
-    }
-
-    /** The JVM's {@code user.home} comes from the passwd entry, which for a service account may name no directory. */
-    static Path resolveUserStateDirectory(Map<String, String> environment) {
-        String stateHome = environment.getOrDefault("XDG_STATE_HOME", "");
-        String home = environment.getOrDefault("HOME", "");
-        return stateHome.isEmpty()
-                ? Path.of(home.isEmpty() ? System.getProperty("user.home") : home, ".local", "state", "troth")
-                : Path.of(stateHome, "troth");
     }
 }

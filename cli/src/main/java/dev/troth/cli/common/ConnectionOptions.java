@@ -78,6 +78,7 @@ public final class ConnectionOptions extends FederationOptions {
                 .setOrganization(organization.getId())
                 .setToken(readToken(organization.getId()))
                 .setFederation(federation)
+                .setStateDirectory(getStateDirectory())
                 .setTimeout(timeout)
                 .setFailoverTimeout(computeFailoverTimeout(timeout));
         return skipsMembershipCheck ? builder.disableMembershipCheck() : builder;

@@ -1,5 +1,6 @@
 package dev.troth.cli.common;
 
+import dev.troth.ledger.key.KeyHistoryStore;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.proto.Federation;
 import dev.troth.protocol.json.InputErrors;
@@ -62,6 +63,12 @@ public class FederationOptions {
             openedCluster = Cluster.open(directory);
         }
         return openedCluster;
+    }
+
+    /** Returns where commands keep what a later command needs. */
+    public final Path getStateDirectory() {
+        Cluster cluster = openCluster();
+        return cluster != null ? cluster.getDirectory() : KeyHistoryStore.resolveUserStateDirectory(System.getenv());
     }
 
     private static @Nullable Path readPathVariable(String name) {

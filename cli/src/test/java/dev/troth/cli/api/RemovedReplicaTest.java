@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,7 @@ class RemovedReplicaTest {
             var builder = TrothClient.newBuilder()
                     .setFederation(cluster.getFederation())
                     .setOrganization("org-01")
+                    .setStateDirectory(getStateHome().resolve("troth"))
                     .setTimeout(Duration.ofMinutes(2))
                     .setToken(organization.adminToken());
             try (TrothClient client = builder.build();
@@ -74,6 +76,12 @@ class RemovedReplicaTest {
             commands.succeed("resource list" + OPTIONS);
             commands.succeed("replica scrub" + OPTIONS);
             runPythonClient(organization.adminToken());
+            try (var directories = Files.list(getStateHome().resolve("troth/key-history"))) {
+                assertThat(directories).as("the directory that both SDKs use").hasSize(1);
+            }
+            assertThat(commands.run("cluster status").out())
+                    .containsPattern("replica-1 +DOWN .*replica-1 has been removed")
+                    .contains("LEADER");
 
             commands.succeed("cluster stop --only org-01:replica-2,org-01:replica-4");
             assertThat(commands.run("replica status --wait 2s" + OPTIONS).out())
@@ -82,6 +90,8 @@ class RemovedReplicaTest {
             assertThat(commands.run("replica scrub --organization org-01 --timeout 1s")
                             .err())
                     .contains("no majority confirms the members");
+            assertThat(commands.run("cluster status").out())
+                    .containsPattern("replica-3 +UNKNOWN .*the token was not sent, because only 1 of the 3 members");
             assertThat(authorizations).containsOnly("null");
 
             String survivorUrl = organization.getReplica("replica-3").getUrl();
@@ -144,6 +154,10 @@ class RemovedReplicaTest {
         }
     }
 
+    private Path getStateHome() {
+        return cluster.getDirectory().resolve("state-home");
+    }
+
     private static void waitUntil(Callable<Boolean> condition) throws Exception {
         long startNanos = System.nanoTime();
         while (!condition.call()) {
@@ -183,6 +197,7 @@ class RemovedReplicaTest {
                 PYTHON_PROGRAM,
                 cluster.getFederationFile().toString());
         builder.environment().put("TROTH_TOKEN", token);
+        builder.environment().put("XDG_STATE_HOME", getStateHome().toString());
         builder.environment().put("PYTHONPATH", "../python");
         Process process = builder.redirectErrorStream(true).start();
         List<String> output = process.inputReader().lines().toList();

@@ -10,6 +10,7 @@ import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +103,9 @@ final class AccessControl {
             throw ApiErrors.createException(
                     ErrorCode.ERROR_CODE_UNAUTHENTICATED,
                     "token " + token.getName() + " has expired by this replica's clock, and the majority's time is"
-                            + " unknown; use another admin token, such as one without expires_at");
+                            + " unknown; use another admin token, such as one without expires_at. If this replica's time="
+                            + Instant.ofEpochMilli(wallMillis)
+                            + " is wrong, correct its clock, or start a majority of the replicas");
         }
         return caller;
     }

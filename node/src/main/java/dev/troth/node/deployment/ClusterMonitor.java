@@ -1,5 +1,7 @@
 package dev.troth.node.deployment;
 
+import dev.troth.proto.Federation;
+import dev.troth.proto.Organization;
 import dev.troth.proto.PeerStatus;
 import dev.troth.proto.ReplicaStatus;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,21 +31,36 @@ public final class ClusterMonitor implements AutoCloseable {
     private static final int MAX_BOOTSTRAP_POLL_COUNT = 100;
 
     private final Cluster cluster;
-    private final StatusClient client;
+    private final Map<String, MemberStatusClient> clientsByOrganizationId = new ConcurrentHashMap<>();
 
     public ClusterMonitor(Cluster cluster) {
         this.cluster = cluster;
-        this.client = new StatusClient(cluster.readCaCertificates());
     }
 
     /** Returns one status for each replica. One that does not answer has no role, and the cause as its wait reason. */
     public List<ReplicaStatus> fetchStatuses(List<ClusterReplica> replicas) {
+        Map<String, CompletableFuture<Void>> checks = new HashMap<>();
         List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
-                .map(replica -> client.fetchStatus(replica.getUrl(), listTokens(replica))
+                .map(replica -> checks.computeIfAbsent(
+                                replica.getOrganizationId(), id -> getClient(id).confirmMembers())
+                        .thenCompose(_ -> getClient(replica.getOrganizationId())
+                                .fetchStatus(replica.getUrl(), listTokens(replica)))
                         .thenApply(status ->
                                 StatusClient.attributeStatus(status, replica.getOrganizationId(), replica.getId())))
                 .toList();
         return statuses.stream().map(CompletableFuture::join).toList();
+    }
+
+    private MemberStatusClient getClient(String organizationId) {
+        return clientsByOrganizationId.computeIfAbsent(organizationId, _ -> {
+            Federation federation = cluster.getFederation();
+            Organization organization = federation.getOrganizationsList().stream()
+                    .filter(listed -> listed.getId().equals(organizationId))
+                    .findFirst()
+                    .orElseThrow(() -> new DeploymentException(
+                            cluster.getFederationFile() + " does not list organization=" + organizationId));
+            return new MemberStatusClient(cluster, federation, organization);
+        });
     }
 
     /** The variable may hold the successor of a revoked admin token. It goes only to the organization that is named as its issuer. */
@@ -146,6 +164,6 @@ public final class ClusterMonitor implements AutoCloseable {
 
     @Override
     public void close() {
-        client.close();
+        clientsByOrganizationId.values().forEach(MemberStatusClient::close);
     }
 }

@@ -113,8 +113,14 @@ final class HttpsSender implements AutoCloseable {
         }
         List<Callable<HttpResponse<byte[]>>> attempts = new ArrayList<>();
         for (InetAddress address : addresses) {
-            var direct =
-                    new URI(uri.getScheme(), null, address.getHostAddress(), uri.getPort(), uri.getPath(), null, null);
+            var direct = new URI(
+                    uri.getScheme(),
+                    null,
+                    address.getHostAddress(),
+                    uri.getPort(),
+                    uri.getPath(),
+                    uri.getQuery(),
+                    null);
             // JSSE compares the certificate with the server name, where there is one.
             attempts.add(createAttempt(
                     HttpRequest.newBuilder(request, (_, _) -> true).uri(direct).build(),

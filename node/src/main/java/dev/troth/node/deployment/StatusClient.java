@@ -53,6 +53,17 @@ public final class StatusClient implements AutoCloseable {
                 status -> status.getWaitReason().contains(" is not ready: ") ? status : unknown);
     }
 
+    /** Sends no token. */
+    CompletableFuture<HttpResponse<byte[]>> requestMembershipProof(String url, String nonce, long knownEpoch) {
+        try {
+            URI uri = URI.create(url).resolve("/v1/membership?nonce=" + nonce + "&known_epoch=" + knownEpoch);
+            return sender.sendRequest(
+                    HttpRequest.newBuilder(uri).timeout(REQUEST_TIMEOUT).build());
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     /** Never fails: without an answer, the status holds only the cause, as its wait reason. */
     public CompletableFuture<ReplicaStatus> fetchStatus(String url, String token) {
         return fetchStatus(url, List.of(token));

@@ -90,6 +90,28 @@ class TokenRotationTest extends AgentScenario {
     @Test
     @Tag("known-issue")
     void refusesAValidTokensDeclarationIfALoneReplicasClockIsAhead() {
+        startLoneReplicaWithClockAhead();
+
+        assertRefused(
+                getReplica(0), service -> service.authenticateDeclaration(toSecret("a")), ERROR_CODE_UNAUTHENTICATED);
+    }
+
+    @Test
+    void acceptsAValidTokensDeclarationDespiteItsClockOnceAMajorityAgreesOnTheTime() {
+        List<Runnable> otherRestarts = startLoneReplicaWithClockAhead();
+        assertThatThrownBy(() -> call(getReplica(0), service -> service.authenticateDeclaration(toSecret("a"))))
+                .hasMessageContaining("correct its clock, or start a majority");
+
+        otherRestarts.forEach(Runnable::run);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(call(getReplica(0), service -> service.authenticateDeclaration(toSecret("a")))
+                        .getTokenName())
+                .isEqualTo("valid");
+    }
+
+    /** Returns the tasks that restart the other replicas. */
+    private List<Runnable> startLoneReplicaWithClockAhead() {
         call(getReplica(0), createToken(ADMIN, "valid", "a", simulation.getWallMillis() + 3_600_000));
         checkpointAndRestart();
         List<Runnable> restarts = participant.getReplicas().stream()
@@ -99,9 +121,7 @@ class TokenRotationTest extends AgentScenario {
         getReplica(0).getMachine().setClockOffset(Duration.ofHours(1));
         restarts.getFirst().run();
         simulation.runFor(Duration.ofSeconds(5));
-
-        assertRefused(
-                getReplica(0), service -> service.authenticateDeclaration(toSecret("a")), ERROR_CODE_UNAUTHENTICATED);
+        return restarts.subList(1, restarts.size());
     }
 
     @Test

@@ -1,16 +1,16 @@
-package dev.troth.cli.admin;
+package dev.troth.ledger.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class PendingSecretTest {
+class KeyHistoryStoreTest {
     @Test
     void prefersXdgStateHomeAndThenHome() {
-        assertThat(PendingSecret.resolveUserStateDirectory(Map.of("HOME", "/srv", "XDG_STATE_HOME", "/state")))
+        assertThat(KeyHistoryStore.resolveUserStateDirectory(Map.of("HOME", "/srv", "XDG_STATE_HOME", "/state")))
                 .hasToString("/state/troth");
-        assertThat(PendingSecret.resolveUserStateDirectory(Map.of("HOME", "/srv", "XDG_STATE_HOME", "")))
+        assertThat(KeyHistoryStore.resolveUserStateDirectory(Map.of("HOME", "/srv", "XDG_STATE_HOME", "")))
                 .hasToString("/srv/.local/state/troth");
     }
 }

@@ -1,10 +1,6 @@
-package dev.troth.client;
+package dev.troth.ledger.key;
 
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.key.Certificates;
-import dev.troth.ledger.key.KeyHistory;
-import dev.troth.ledger.key.KeySets;
-import dev.troth.ledger.key.MembershipChallenge;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.EpochAttestation;
 import dev.troth.proto.KeySet;
@@ -14,56 +10,68 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Counts the members of the latest certified key set that have answered one challenge. Not thread-safe. */
-final class AttestationTally {
+public final class AttestationTally {
     /** Every release that can execute this rules version serves membership proofs. */
     private static final int FIRST_RULES_VERSION_WITH_PROOFS = 4;
 
     private final MembershipChallenge challenge;
+    private final KeyHistoryStore store;
     private final boolean allowsEarlierReleases;
     private final Set<EpochAttestation> attestations = new HashSet<>();
     private final Set<String> earlierReleaseIds = new HashSet<>();
     private KeyHistory history;
 
-    /** {@code initialRulesVersion} is the federation file's. */
-    AttestationTally(MembershipChallenge challenge, KeyHistory history, int initialRulesVersion) {
+    /** It continues {@code history} from {@code store}, and adds to both. {@code initialRulesVersion} is the federation file's. */
+    public AttestationTally(
+            MembershipChallenge challenge, KeyHistory history, KeyHistoryStore store, int initialRulesVersion) {
         this.challenge = challenge;
-        this.history = history;
+        this.store = store;
+        this.history = store.extendHistory(history);
         this.allowsEarlierReleases = initialRulesVersion < FIRST_RULES_VERSION_WITH_PROOFS;
     }
 
-    KeyHistory getHistory() {
+    public KeyHistory getHistory() {
         return history;
     }
 
-    void addProof(MembershipProof proof) throws VerificationException {
+    public void addProof(MembershipProof proof) throws VerificationException {
         proof.getAttestationsList().stream().limit(KeySets.MAX_MEMBER_COUNT).forEach(attestations::add);
         for (Certificate epochEnd : proof.getKeyHistoryList()) {
             if (Certificates.parseHeader(epochEnd).getKeyEpoch()
                     == history.getLatestKeySet().getEpoch()) {
+                long epoch = history.getLatestKeySet().getEpoch();
                 history = history.append(epochEnd);
+                store.writeEpochEnd(epoch, epochEnd);
             }
         }
     }
 
     /** Records that the holder of the TLS key of {@code replicaId} serves no proof. It counts as that member's attestation. */
-    void addEarlierRelease(String replicaId) {
+    public void addEarlierRelease(String replicaId) {
         if (allowsEarlierReleases) {
             earlierReleaseIds.add(replicaId);
         }
     }
 
-    boolean hasMajority() {
+    public boolean hasMajority() {
         return countMembers() >= KeySets.getQuorum(history.getLatestKeySet());
     }
 
-    String describeShortfall() {
+    public String describeShortfall() {
         KeySet keySet = history.getLatestKeySet();
         boolean hasInvalidAttestation = attestations.stream()
                 .anyMatch(attestation -> attestation.getEpoch() == keySet.getEpoch()
                         && !challenge.isValidAttestation(keySet, attestation));
+        boolean mayHaveLostEpoch = keySet.getEpoch() > 0
+                && (hasInvalidAttestation
+                        || attestations.stream().anyMatch(attestation -> attestation.getEpoch() < keySet.getEpoch()));
         return "only " + countMembers() + " of the " + keySet.getMembersCount() + " members of "
                 + challenge.organizationId() + " confirmed key epoch " + keySet.getEpoch()
-                + (hasInvalidAttestation ? "; a signature does not match the id and keys of the federation file" : "");
+                + (hasInvalidAttestation ? "; a signature does not match the id and keys of the federation file" : "")
+                + (mayHaveLostEpoch
+                        ? "; if a site recovery has lost that epoch, delete " + store.getDirectory()
+                                + " and restart the client"
+                        : "");
     }
 
     private long countMembers() {
