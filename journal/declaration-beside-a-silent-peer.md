@@ -26,10 +26,29 @@ An empty replica knows only the peers in its federation file. Members now report
 
 **Cost.** Such a declaration waits for a peer that is down or runs 0.3.0. A recovery beside a peer that is only down still waits: that peer may be the only holder of a block.
 
-**Still open.** A replica that has kept its disk asks no peer, so a snapshot can be falsely declared intact although a running peer has a later block.
-`SiteRecoveryTest.forksIfASnapshotIsDeclaredAlthoughThePeerHasALaterBlock` is the expected failure. Dropping the condition `hasKeptOwnDisk` from `findRemainingHistory`, while still passing a silent peer, refused that case.
-But two fault tests then failed, which allow a declaration 100 ms to take effect: `DiskDeclarationTest.haltsIfTheDiskFailsWhileItRemovesALoggedDeclaration` and
-`LostLogTest.leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted`. Ending the survey at the last answer, instead of at its next 500 ms tick, did not help. The change was left out until they are replaced.
+## A snapshot was declared intact beside a peer that knew better
 
-A model that tested the fixes found that no survey which starts with the declaration can meet that limit: at the simulated 20 ms, a handshake and a request take at least 100 ms. With the change, both tests pass if they wait for the effect, which takes under 200 ms.
-The change has another cost. A survey does not verify the reported certificate, so one faulty peer could then veto the declaration after an ordinary reboot, as it already can for a lost disk.
+**Found by** the model that wrote the fix above, in the simulation. A replica returned from a snapshot of its machine beside a dead member and a lagging survivor. It had kept its disk, so its
+declaration asked no peer, and a height got a second block although a running peer had the first.
+
+**First attempt.** A survey that starts with the declaration refused that case, but was not kept. A handshake and a request take at least 100 ms in the simulation, which is all that
+`DiskDeclarationTest.haltsIfTheDiskFailsWhileItRemovesALoggedDeclaration` and `LostLogTest.leaderHaltsWhenItsRaftLogEndsBeforeAnArchiveThatItHasNotExecuted` allow. It also verified no certificate,
+so one faulty peer could refuse a declaration after an ordinary reboot.
+
+**Fix.** `SnapshotCheck` surveys the peers once a replica has waited for 1 s beside a majority of its voters, and then every 5 s. A declaration asks again unless every peer has answered
+within 5 s. Both tests pass unchanged. The replica keeps the highest proved block, so the proof outlasts its peer's outage.
+
+| Question | Answer |
+| --- | --- |
+| What is a proof? | A header with one signature of the latest key set that the members know. A replica signs only committed blocks. Retired keys do not count, because they may have leaked |
+| What if the snapshot precedes the rotation of every signer? | The request names the epoch that the replica knows, and the report has the certificate that ends it, which that epoch's keys signed |
+| What if a log reaches that height with an uncommitted block? | Heights alone would pass. The holder of the most recent log sends that block's hash with its next answer in the handshake (`BlockComparison`) |
+| What if a peer is silent? | The declaration passes. The operator's word is then the only evidence, and a reboot beside a dead member must not depend on every peer |
+
+Refusing every block above the certified height, as an empty replica does, would be simpler. But after a power loss under load an intact log routinely ends above it, so true declarations would be refused.
+
+**Tests.** In `SiteRecoveryTest`: `refusesToDeclareASnapshotIfThePeerHasALaterBlock`, `refusesToDeclareASnapshotIfTheSurvivorsLogHasAnotherBlockAtThePeersHeight`,
+`refusesToDeclareASnapshotThatKnowsNoSignerOfThePeersLastBlock`, `declaresAnIntactDiskAlthoughThePeerReportsAForgedBlock` and `declaresAnIntactDiskWhileThePeerIsSilent`.
+
+**Cost** (argued). Beside a silent peer, a declaration takes 3 s longer. A waiting replica opens one connection to each replica of each peer every 5 s. A true declaration is refused
+until a member that has the peer's block runs. A peer of 0.4.0 sends no epoch end, and a member of 0.4.0 no hash, so those two cases then pass as before.

@@ -15,3 +15,6 @@ effect without a block.
 A second model confirmed that refusal on real processes, with the clock 120 s ahead and a token valid for under 100 s. A token valid for an hour, and one without an expiry, were accepted.
 No rule can accept that token and refuse an expired one. A lone replica has the same disk, token and clock reading whether its clock is right and the token has expired, or the clock is ahead.
 Expected failure: `TokenRotationTest.refusesAValidTokensDeclarationIfALoneReplicasClockIsAhead`.
+
+The refusal delays no recovery. A group makes no block until a majority's clocks agree, and from then on the token is judged by that time. The error now shows the replica's time, and says to correct the clock or start a majority.
+Test: `TokenRotationTest.acceptsAValidTokensDeclarationDespiteItsClockOnceAMajorityAgreesOnTheTime`.

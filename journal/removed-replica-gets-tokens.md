@@ -23,6 +23,18 @@ refuse those, and a stock client has three means. Short-lived certificates, a re
 be on the replicas, so the removed one would have it too, unless its key were split among them, which is a new cryptographic protocol. Browsers and Prometheus check no revocation of a private CA by default, either.
 So replacing the CA remains the remedy for a lost or stolen host. The same holds for a removed majority that has not learned of the next key set: a new client gets the same bytes from it as before the removal.
 
+**A revocation list, tried.** A model revoked a test CA's server certificate, which named a reachable distribution point, and sent a token with curl 7.88.1 and OpenSSL 3.0.19.
+
+| curl's options | Result |
+| --- | --- |
+| `--cacert` | The token arrived. The list was never fetched |
+| `--cacert`, with the list appended to that file | The token arrived |
+| `--cacert` and `--crlfile` | Refused |
+
+So a list protects only a client that is given a new file after the removal, and that client could as well be given the new CA or URLs. In general, a client whose files have not changed decides by the
+certificate and its clock. The certificate is the one that it had to accept just before the removal, so it accepts it until it expires. A short life only bounds that time: with an offline CA, an operator would have to
+renew every replica within it, or lose the API.
+
 **Cost.** A replica whose members are all down opens its API up to 2 s later. A removed replica has no status and no metrics; its log says why.
 
 **Tests.** `RemovedReplicaTest.acceptsNoConnectionOfAPlainHttpsClientUntilItIsAddedAgain` and `RevokedReplicaTest.aReplicaThatWasRemovedWhileDownRemembersThatAtItsNextStart`.

@@ -47,7 +47,7 @@ Counting any certificate of the CA would also serve an old group that has replac
 
 **What remains.** A majority of an old epoch can attest it to a client that has seen no later one: members that were removed while down, that run 0.3.0, or whose keys
 are stolen. The client receives the same bytes as before the removals, so [only another root of trust](forgery-with-a-majority-of-keys.md) helps: replace the CA.
-`curl`, Prometheus and the console's browser check only the CA. So do the `troth cluster` commands, whose replicas share a directory with the admin token.
+`curl`, Prometheus and the console's browser check only the CA.
 For those, [a removed replica closes its port](removed-replica-gets-tokens.md).
 
 **Load.** The request takes no token, and costs each member one signature. A replica forwards at most 1,024 in 500 ms. Beyond that it answers with its own
@@ -61,3 +61,47 @@ attestation, and the client combines several. Refusing instead would let an anon
 | `getStatus` after its replica is paused | 517 (511 to 552) | 538 (507 to 563) |
 
 **Tests.** `TrustTest`, `test_membership.py`, and `RemovedReplicaTest` on real replicas.
+
+## A new process forgot every removal
+
+**Found by** a model that reviewed the open bugs. A client kept the key history only in memory, and each command is a new process. So "a client that has seen no later epoch" was every command, for ever.
+
+**Fix.** The command and both SDKs store each epoch end that they verify, and read the stored ones before each check. One contact with a current member, by any client of that user on the host, ends the exposure.
+
+| Decision | Reason |
+| --- | --- |
+| On by default, under `$XDG_STATE_HOME/troth` | An option would protect only those who already know the fault |
+| One file for each epoch, holding its certificate | A single file could be overwritten by a process with a shorter history. A file is verified at each read, so it needs no trust |
+| The directory's name covers the keys of epoch 0 | Test federations reuse ids |
+| A cluster directory holds its own | A copy of the directory that is restored then takes its history back with it |
+| A failed write is a warning | An agent on a read-only file system worked in 0.4.0 |
+
+**Cost.** One synchronous write for each key epoch, and one `stat` for each check. If a site recovery loses an epoch that a client has stored, that client refuses the recovered group, which it cannot tell from a removed majority.
+A restart used to end that. Now the directory must be deleted too, and the error names it.
+
+**What remains, and why no fix exists.** Take a client that has stored no later epoch and reaches no current member. In one run nobody was removed, and the other members are down. In the other, a majority of its epoch was removed and attests anyway.
+It has the same files and receives the same bytes, and in the first run it must send its token. `TrustTest.sendsItsTokenToARemovedReplicaWithAMajorityOfAnOldEpoch` is that case.
+The argument does not cover such a client if a current member is reachable: it accepts the first majority, and does not wait for its other URLs. Waiting would delay every command beside a dead replica, and was not tried.
+
+**Tests.** `TrustTest.remembersARemovalInItsNextProcess`, `namesItsStoredHistoryIfTheOrganizationHasLostThatEpoch`, `replacesADamagedStoredEpoch` and `worksWithoutAWritableStateDirectory`, and their counterparts in `test_membership.py`.
+
+## `troth cluster` made no check
+
+**Found by** a model that reviewed the journal, by reading. `cluster status`, `start` and `restart` sent the admin token, and `TROTH_TOKEN`, to whatever served a replica's URL with a certificate of any organization's CA.
+The exemption had rested on the replicas sharing a directory with the admin token. That holds neither for a successor token nor for a stolen TLS key.
+
+**Fix.** `MemberStatusClient` trusts one organization's CA, and counts attestations with the SDK's `AttestationTally`, which moved to `ledger` for that. Without a majority it sends a placeholder, so
+a replica that waits for a bootstrap still says so.
+
+**Cost.** One more round trip every 30 s. Without a majority, `cluster status` shows a running replica as `UNKNOWN`, as `replica status` does.
+
+**Test.** `RemovedReplicaTest.getsNoTokenFromAnyClientWithOrWithoutAMajority`.
+
+## A timeout did not name the missing majority
+
+**Found by** a model that reviewed the open bugs. A timeout quoted only the last attempt's error. That was a refused connection if the attempt went to a dead replica, and nothing if the check was still waiting for a paused one.
+
+**Fix.** Both SDKs add the last check's shortfall to each timeout. Tests: `TrustTest.namesTheMissingMajorityIfTheTimeoutElapsesDuringTheCheck` and `test_names_missing_majority_if_last_attempt_finds_replica_down`.
+
+The request still fails only at its timeout. It cannot be answered, because a lone member sends the same bytes as a removed replica that is cut off. Failing at the first shortfall would end every
+request that now outlasts a restart of the group, and the timeout is the caller's limit for that.
