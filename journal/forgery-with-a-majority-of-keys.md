@@ -19,5 +19,20 @@ Only evidence from outside tells them apart, and that is used. A peer that holds
 | Give the verifier the current key history | The forged blocks lie inside the epoch. It would need the header chain from there to the present, which is the archive |
 | Have other organizations sign every block | Local work would stop in a partition |
 
+## How far the first argument reaches
+
+A replica's actions depend only on its disks, its clock and the messages that it receives. After a power loss at the instant of the snapshots, of any duration, all three are the same as after their restore, unless a message
+comes from somebody who saw the later history. A group must continue after a power loss without an operator, and while every peer is unreachable. So it continues on the snapshots too. In the three cases of
+`MachineSnapshotKnownIssueTest` no such message arrives, and no release can refuse them.
+
+The argument does not cover a reachable peer with a later block. A model that reviewed it restored all three machines beside such a peer in the simulation, and sent a write every 10 ms. In three runs the first write was acknowledged
+114 to 215 ms after the start, and a replica halted after 326 to 659 ms. By then 21 to 45 writes had been acknowledged in the second history.
+
+The table's first row rejects waiting for every peer, but not a bounded wait. A group without a recovered majority could run the [survey of a declaration](declaration-beside-a-silent-peer.md) before it serves. That would add a round trip to
+each restart of a whole group, and up to 3 s beside a silent peer, as after a regional blackout. It has not been built.
+`SiteRecoveryTest.acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeAReachablePeerHaltsThem` is the expected failure.
+
+## Old releases
+
 The fourth case is that a replica which still runs an old release has that release's bugs. No new code runs there. An upgraded organization applies
 its own fixes to [older rounds](../docs/earlier-releases.md) where they need no new message.
