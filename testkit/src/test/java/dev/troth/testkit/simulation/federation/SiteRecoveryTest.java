@@ -191,7 +191,9 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     @Test
     void refusesToDeclareASnapshotThatKnowsNoSignerOfThePeersLastBlock() {
         SimulatedStorage.Snapshot snapshot = takeSnapshot(pair.getFirst());
-        network.isolate(List.of(survivor.getMachine()));
+        // A healed partition would still deliver the first rotation to the survivor.
+        Runnable restartSurvivor = survivor.beginOutage(SimulatedMachine::crash);
+        simulation.runFor(ofSeconds(1));
         KeySet.Builder next = participant.getKeySet().toBuilder();
         for (Member.Builder member : next.getMembersBuilderList()) {
             if (!member.getId().equals(survivor.getId())) {
@@ -203,6 +205,7 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         }
         call(pair.getFirst(), submit("signed-by-new-keys"));
         restoreSnapshotBesideDeadMember(snapshot);
+        restartSurvivor.run();
         simulation.runFor(ofSeconds(5));
 
         assertSnapshotRefusal("org-1 has received a block at height=");
