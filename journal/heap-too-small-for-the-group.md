@@ -39,3 +39,13 @@ A leader of 0.4.0 with 2 GiB had announced a window of 256 MiB to an owner that 
 
 Such a replica now halts only if the demand exceeds its heap beyond the largest window, and beyond what it holds already. `GroupHeapTest.continuesInASmallMajorityBesideALargeMember` shows both cases.
 The cost is that it can run out of memory if those windows do fill, as in 0.4.0. A replica that the majority can spare halts as before.
+
+## A larger new member halted a needed voter
+
+A model that tested the operator's tools found it on real processes. With heaps of 1,500, 256 and 256 MiB, it replaced a dead small replica by one of 1,500 MiB. The other small replica halted
+before the new one voted, and the organization had no leader. Growing that group to 5 by two large hosts halted 2 of 4 voters, with no fault at all.
+
+`GroupHeap` took the majority from the key set, which a new member joins before it votes or holds any state. It now takes the smaller of two heaps: that of a majority of the key set, and that of a
+majority of the voters. Each counts members that have caught up, and others only if too few have. `GroupHeapTest` has both cases.
+
+The cost: while a large member catches up, the group's windows follow the small member's heap.

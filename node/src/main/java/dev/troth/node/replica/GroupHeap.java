@@ -2,6 +2,7 @@ package dev.troth.node.replica;
 
 import dev.troth.core.actor.FlowWindows;
 import dev.troth.proto.MemberStatus;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -10,15 +11,29 @@ import java.util.function.Predicate;
 /**
  * Relates this replica's heap to those that the members report. The state may grow to what a majority can hold, so a
  * member with a smaller heap neither limits the group nor is needed by it when the state outgrows that heap.
+ *
+ * @param members those of the key set
+ * @param voterIds empty while this replica knows no voters
  */
-record GroupHeap(String replicaId, long ownHeapBytes, List<MemberStatus> members) {
+record GroupHeap(String replicaId, long ownHeapBytes, List<MemberStatus> members, Collection<String> voterIds) {
     /** The budget leaves more than a 16th of a heap free, so heaps that differ by less hold the same state. */
     private static final int TOLERANCE_DIVISOR = 16;
 
-    /** Returns the largest heap that a majority has, of running members if possible, or this replica's while too few are known. */
+    /** A block needs a majority of the voters and one of the key set, and these differ while the members change. */
     long getMajorityHeapBytes() {
-        return findMajorityHeapBytes(MemberStatus::getReporting)
-                .or(() -> findMajorityHeapBytes(_ -> true))
+        long heapBytes = getMajorityHeapBytes(
+                members.stream().map(MemberStatus::getReplicaId).toList());
+        return voterIds.isEmpty() ? heapBytes : Math.min(heapBytes, getMajorityHeapBytes(voterIds));
+    }
+
+    /**
+     * Returns the largest heap that a majority of {@code ids} has: of members that have caught up if possible, or else of
+     * running ones, or else of all. Returns this replica's heap while too few are known.
+     */
+    private long getMajorityHeapBytes(Collection<String> ids) {
+        return findMajorityHeapBytes(ids, member -> member.getReporting() && !member.getIncomplete())
+                .or(() -> findMajorityHeapBytes(ids, MemberStatus::getReporting))
+                .or(() -> findMajorityHeapBytes(ids, _ -> true))
                 .orElse(ownHeapBytes);
     }
 
@@ -49,12 +64,13 @@ record GroupHeap(String replicaId, long ownHeapBytes, List<MemberStatus> members
         }
     }
 
-    private Optional<Long> findMajorityHeapBytes(Predicate<MemberStatus> filter) {
+    private Optional<Long> findMajorityHeapBytes(Collection<String> ids, Predicate<MemberStatus> filter) {
         return members.stream()
+                .filter(member -> ids.contains(member.getReplicaId()))
                 .filter(filter.and(MemberStatus::hasHeapBytes))
                 .map(MemberStatus::getHeapBytes)
                 .sorted(Comparator.reverseOrder())
-                .skip(members.size() / 2)
+                .skip(ids.size() / 2)
                 .findFirst();
     }
 }

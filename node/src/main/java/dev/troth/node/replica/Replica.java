@@ -650,7 +650,11 @@ public final class Replica implements ReplicaService {
     }
 
     private void onTick() {
-        var groupHeap = new GroupHeap(config.replicaId(), environment.getMaxHeapBytes(), peers.getMemberStatuses());
+        var groupHeap = new GroupHeap(
+                config.replicaId(),
+                environment.getMaxHeapBytes(),
+                peers.getMemberStatuses(),
+                log.getStatus().voterIds());
         groupHeap.checkOwnHeap();
         proposer.setGroupHeapBytes(groupHeap.getMajorityHeapBytes());
         overdueEffects.onTick();

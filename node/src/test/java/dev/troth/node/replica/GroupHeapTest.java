@@ -3,6 +3,7 @@ package dev.troth.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.troth.proto.MemberStatus;
 import java.util.List;
@@ -38,7 +39,7 @@ class GroupHeapTest {
                 createMember(heapMib, demandMib),
                 createMember(8_192, demandMib));
 
-        assertThatNoException().isThrownBy(new GroupHeap(OWN_ID, heapMib * MIB, members)::checkOwnHeap);
+        assertThatNoException().isThrownBy(new GroupHeap(OWN_ID, heapMib * MIB, members, List.of())::checkOwnHeap);
     }
 
     @Test
@@ -54,8 +55,34 @@ class GroupHeapTest {
         assertThat(getMajorityMib(small, oldRelease, oldRelease)).isEqualTo(512);
     }
 
+    @Test
+    void needsTheSmallMemberUntilTheLargeOneHasCaughtUp() {
+        MemberStatus large = createMember(8_192, 0);
+        MemberStatus empty = large.toBuilder().setIncomplete(true).build();
+
+        assertThat(getMajorityMib(createMember(512, 0), large, empty)).isEqualTo(512);
+        assertThat(getMajorityMib(markSilent(createMember(512, 0)), large, empty))
+                .isEqualTo(8_192);
+    }
+
+    /** The key set has the small replica and two large ones. One of those replaces the voter that is dead. */
+    @ParameterizedTest
+    @CsvSource({"own old dead, 256", "own old dead new, 256", "own old new, 1500"})
+    void needsTheSmallVoterUntilAMajorityOfTheVotersIsLarge(String voterIds, long expectedMib) {
+        MemberStatus.Builder large = createMember(1_500, 257).toBuilder();
+        List<MemberStatus> members = List.of(
+                createOwnMember(256, 257),
+                large.setReplicaId("old").build(),
+                large.setReplicaId("new").build());
+        var heap = new GroupHeap(OWN_ID, 256 * MIB, members, List.of(voterIds.split(" ")));
+
+        assertThat(heap.getMajorityHeapBytes()).isEqualTo(expectedMib * MIB);
+        assertThat(catchThrowable(heap::checkOwnHeap) == null).isEqualTo(expectedMib == 256);
+    }
+
     private static long getMajorityMib(MemberStatus... members) {
-        return new GroupHeap(OWN_ID, members[0].getHeapBytes(), List.of(members)).getMajorityHeapBytes() / MIB;
+        return new GroupHeap(OWN_ID, members[0].getHeapBytes(), List.of(members), List.of()).getMajorityHeapBytes()
+                / MIB;
     }
 
     private static MemberStatus markSilent(MemberStatus member) {
@@ -67,7 +94,8 @@ class GroupHeapTest {
         return new GroupHeap(
                 OWN_ID,
                 ownMib * MIB,
-                List.of(createOwnMember(ownMib, 0), createMember(secondMib, 0), createMember(thirdMib, demandMib)));
+                List.of(createOwnMember(ownMib, 0), createMember(secondMib, 0), createMember(thirdMib, demandMib)),
+                List.of());
     }
 
     private static MemberStatus createOwnMember(long heapMib, long demandMib) {
