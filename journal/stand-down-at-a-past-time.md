@@ -12,3 +12,11 @@ Taking a past time of day as tomorrow's was rejected: an operator who types 14:0
 **Cost.** A repeat after an unknown result is refused once its time has passed, and must omit `--at`.
 
 **Test.** `ControlRoomCommandTest.standsNoRoundDownAtAPastTime` failed without the fix.
+
+## The same mistake in an outage's window
+
+A model that tested the clients typed the night's outage before midnight, as `troth outage --window 00:00/4h`. That window had ended 18 hours earlier, so the command printed "Nothing remains in the window"
+and exited with 0, while the night's effect stayed in force. `resource put --step` and `--energy-budget` had the same gap.
+
+`TimeOptions.resolveEffectiveWindow` refuses an ended window whose start has no date, and names the instants that it read. An ended window with a date is still accepted: it is unambiguous, and
+`--step` replaces all steps, so a script repeats the past ones. `refusesAnEndedWindowOnlyWithoutADate` tests it. The cost is that a past step of today needs its date.

@@ -21,7 +21,8 @@ import picocli.CommandLine.TypeConversionException;
 /** Resolves time arguments to instants. The host's own time zone is never used: it may not be the grid's. */
 public final class TimeOptions {
     private static final Pattern MONTH = Pattern.compile("\\d{4}-(0[1-9]|1[0-2])");
-    private static final Pattern LOCAL_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d[T ])?\\d\\d:\\d\\d(:\\d\\d)?");
+    private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d:\\d\\d(:\\d\\d)?");
+    private static final Pattern LOCAL_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d[T ])?" + TIME_OF_DAY);
 
     @Option(
             names = "--time-zone",
@@ -103,6 +104,21 @@ public final class TimeOptions {
                 .setStartMillis(startMillis)
                 .setEndMillis(endMillis)
                 .build();
+    }
+
+    /**
+     * Like {@link #resolveWindow}, for a write that an ended window would leave without effect. It refuses an ended window
+     * whose START has no date, because tomorrow may be meant.
+     */
+    public Window resolveEffectiveWindow(String option, String text) {
+        Window window = resolveWindow(option, text);
+        if (window.getEndMillis() <= now.toEpochMilli()
+                && TIME_OF_DAY.matcher(text.substring(0, text.indexOf('/'))).matches()) {
+            throw InputErrors.create(
+                    "%s=%s is %s, which has ended; a time without a date is today, so give START's date"
+                            .formatted(option, text, Text.formatWindow(window)));
+        }
+        return window;
     }
 
     public Window resolveMonth(String option, String text) {

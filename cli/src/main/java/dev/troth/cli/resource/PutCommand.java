@@ -150,13 +150,13 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
         if (!steps.isEmpty() || clearedTerms.contains(OptionalTerm.STEPS)) {
             terms.clearSchedule();
             steps.forEach(step -> terms.addScheduleBuilder()
-                    .setWindow(times.resolveWindow("--step", step.key()))
+                    .setWindow(times.resolveEffectiveWindow("--step", step.key()))
                     .setCapacityKw(Quantities.parsePowerKw(step.value())));
         }
         if (!energyBudgets.isEmpty() || clearedTerms.contains(OptionalTerm.BUDGETS)) {
             terms.clearEnergyBudgets();
             energyBudgets.forEach(budget -> terms.addEnergyBudgetsBuilder()
-                    .setPeriod(times.resolveWindow("--energy-budget", budget.key()))
+                    .setPeriod(times.resolveEffectiveWindow("--energy-budget", budget.key()))
                     .setEnergyKwh(Quantities.parseEnergyKwh(budget.value())));
         }
     }

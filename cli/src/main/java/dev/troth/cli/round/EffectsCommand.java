@@ -124,9 +124,10 @@ public final class EffectsCommand extends ClientCommand {
             case WARNING_REASON_PARTLY_ABANDONED ->
                 "another organization has retired the round's home, and its pledges get no effect";
             case WARNING_REASON_HOME_UNREACHABLE -> "the round's home does not answer, so no notice can arrive";
-            case WARNING_REASON_UNACKNOWLEDGED -> "the round's home has no acknowledgement of it";
-            case WARNING_REASON_CONDITION_AT_RISK -> "its condition needs an effect that is not acknowledged";
-            case WARNING_REASON_TARGET_AT_RISK -> "its round needs an effect that is not acknowledged";
+            case WARNING_REASON_UNACKNOWLEDGED ->
+                "its acknowledgement is missing or has expired, or its home cannot reach this organization";
+            case WARNING_REASON_CONDITION_AT_RISK -> "its condition needs an effect that is not assured";
+            case WARNING_REASON_TARGET_AT_RISK -> "its round needs an effect that is not assured";
             case WARNING_REASON_CLEARED -> "cleared, the previous warning no longer applies";
             case WARNING_REASON_STAND_DOWN -> "it ends early";
             case WARNING_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + warning.getReasonValue();

@@ -48,7 +48,7 @@ public final class OutageCommand extends ClientCommand {
     protected int execute(TrothClient client) {
         var request = DeclineResourceRequest.newBuilder()
                 .setName(resolveOwnName(resource))
-                .setWindow(times.resolveWindow("--window", window))
+                .setWindow(times.resolveEffectiveWindow("--window", window))
                 .setReason(reason)
                 .build();
         Set<String> failedIds = new HashSet<>();

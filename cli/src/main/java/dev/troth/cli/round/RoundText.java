@@ -113,7 +113,8 @@ public final class RoundText {
     static String formatWarnings(Round round) {
         return (round.getUnconfirmedOrganizationsCount() == 0
                         ? ""
-                        : "; WARNING: " + formatPower(round.getAssuredKw()) + " assured, no acknowledgement from "
+                        : "; WARNING: " + formatPower(round.getAssuredKw())
+                                + " assured, not acknowledged or not reachable: "
                                 + String.join(", ", round.getUnconfirmedOrganizationsList()))
                 + (round.getAbandonedByCount() == 0
                         ? ""
@@ -204,10 +205,16 @@ public final class RoundText {
                         pledge.getLate() ? "effect late" : "",
                         pledge.getReason(),
                         formatEnum(pledge.getEffectResponse()),
+                        hasExpiredAcknowledgement(pledge) ? "ACKNOWLEDGEMENT EXPIRED" : "",
                         pledge.hasDeliveredKwh() ? "delivered " + pledge.getDeliveredKwh() + " kWh" : "",
                         formatEnum(pledge.getDeclineCause()),
                         pledge.getDeclineReason())
                 .filter(detail -> !detail.isEmpty())
                 .collect(Collectors.joining("; "));
+    }
+
+    private static boolean hasExpiredAcknowledgement(Pledge pledge) {
+        return pledge.getAcknowledgementExpired()
+                && pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
     }
 }

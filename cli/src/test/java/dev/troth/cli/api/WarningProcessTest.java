@@ -47,7 +47,7 @@ class WarningProcessTest {
                     .contains("\"notices\":[]")
                     .doesNotContain("warnings");
             assertThat(commands.succeed("show org-01:r --organization org-02"))
-                    .contains("WARNING: 0 MW assured, no acknowledgement from org-01");
+                    .contains("WARNING: 0 MW assured, not acknowledged or not reachable: org-01");
             assertThat(commands.succeed("effects --organization org-02"))
                     .contains("WARNING about org-02:p on org-02:plant: its condition needs");
             assertThat(commands.succeed("effects --organization org-02 --json --no-include-warnings"))

@@ -6,9 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.BlockTimeFreeze;
+import dev.troth.cli.CommandRunner;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ListBlocksRequest;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import java.time.Duration;
 import java.time.Instant;
@@ -199,6 +201,28 @@ class ConsoleEffectsTest extends ConsoleScenario {
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#assured", "Assured 65 MW");
         browser.waitForNoText("main", "Not acknowledged or not reachable:");
+    }
+
+    @Test
+    void showsAnExpiredAcknowledgement() {
+        putResource(home, "pump");
+        try (var _ = BlockTimeFreeze.begin(cluster)) {
+            Instant deadline = Instant.now().plus(TIME_TO_DEADLINE);
+            String roundId = openRound("expiry", deadline, deadline, Duration.ofHours(1));
+            submitPledge(home, roundId, "org-01:pump", 60_000, ALWAYS);
+        }
+        await(home.awaitOutcome("org-01:expiry"));
+        await(home.respondToEffect(RespondToEffectRequest.newBuilder()
+                .setEffectId("org-01:pump")
+                .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                .setValidForMillis(1_000)
+                .build()));
+
+        browser.clickControl("Deliveries");
+
+        browser.waitForText("[data-key='org-01:pump']", "Acknowledgement expired");
+        assertThat(new CommandRunner(cluster.getDirectory()).succeed("show org-01:expiry"))
+                .contains("ACKNOWLEDGED; ACKNOWLEDGEMENT EXPIRED");
     }
 
     @Test

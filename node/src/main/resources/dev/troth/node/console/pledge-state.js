@@ -223,7 +223,9 @@ function formatLeaves(leaves) {
 /** Returns `{tone, label}` for a committed pledge. Only its own organization (`isOwn`) knows whether it was issued. */
 export function describeResponse(pledge, isOwn) {
   if (pledge.effect_response === 'ACKNOWLEDGED') {
-    return { tone: isLost(pledge) ? 'warning' : 'good', label: 'Acknowledged' };
+    return pledge.acknowledgement_expired
+      ? { tone: 'warning', label: 'Acknowledgement expired' }
+      : { tone: isLost(pledge) ? 'warning' : 'good', label: 'Acknowledged' };
   }
   if (isOwn ? !pledge.effect_issued : pledge.deferred || isExpired(pledge)) {
     return { tone: 'neutral', label: 'Not told to act' };

@@ -14,7 +14,7 @@ const { div, span } = html;
 const TEXT_BY_REASON = {
   PARTLY_ABANDONED: 'Another organization has abandoned the round',
   HOME_UNREACHABLE: 'The home does not answer',
-  UNACKNOWLEDGED: 'The home has no acknowledgement',
+  UNACKNOWLEDGED: 'The home has no current acknowledgement',
   STAND_DOWN: 'Ends early',
   CONDITION_AT_RISK: 'Condition at risk',
   TARGET_AT_RISK: 'Target at risk',
