@@ -15,7 +15,9 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
         /** As {@link #CONDITIONAL} with a spare pledge, in blocks of version 4, which call without a probe. */
         CONDITIONAL_VERSION_4,
         /** The pledge does not fit {@code max_kw} beside a second plant, so it is not called and no probe is sent. */
-        OVERSIZED
+        OVERSIZED,
+        /** As {@link #SPARE} in version 5, but the cheaper pledge's owner is unreachable from the decline on. */
+        UNREACHABLE
     }
 
     public ProbedStandbyHistory() {
@@ -23,8 +25,11 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
     }
 
     public ProbedStandbyHistory(Variant variant) {
-        super(variant == Variant.CONDITIONAL ? Rules.NEWEST : Rules.VERSION_4, _ -> {});
-        boolean hasSpareStandby = variant == Variant.SPARE || variant == Variant.CONDITIONAL_VERSION_4;
+        super(
+                variant == Variant.CONDITIONAL || variant == Variant.UNREACHABLE ? Rules.NEWEST : Rules.VERSION_4,
+                _ -> {});
+        boolean hasSpareStandby =
+                variant == Variant.SPARE || variant == Variant.CONDITIONAL_VERSION_4 || variant == Variant.UNREACHABLE;
         boolean isConditional = variant == Variant.CONDITIONAL || variant == Variant.CONDITIONAL_VERSION_4;
         for (ScriptedOrganization organization : organizations) {
             organization.start(getFederation(), timeMillis);
@@ -54,14 +59,21 @@ public final class ProbedStandbyHistory extends ScriptedHistory {
                     createPledge(
                             "a:peak",
                             "spare",
-                            createTerms(owner.getId() + ":plant", 40)
+                            createTerms(owner.getId() + ":plant", variant == Variant.UNREACHABLE ? 30 : 40)
                                     .setPricePerMwh(20)
                                     .setStandby(true)));
         }
         deliverMessages();
         skipTo(10_000);
         skipTo(16_000);
+        if (variant == Variant.UNREACHABLE) {
+            isolated.add(c);
+        }
         execute(b, DeliveryHistory.createDecline("b:tripped"));
         deliverMessages();
+        // The home waits 15 s for the overdue owner, whose pledge alone restores the target.
+        for (long offsetMillis = 17_000; !isolated.isEmpty() && offsetMillis <= 33_000; offsetMillis += 2_000) {
+            skipTo(offsetMillis);
+        }
     }
 }

@@ -30,10 +30,9 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
         if (committed && reportHeight != null) {
             // The decline of a replaced pledge applies to its replacement.
             long declineHeight = round.cancellationHeights.getOrDefault(round.replacedIds.get(pledgeId), reportHeight);
-            // A notice is timer work, which a busy block leaves to later ones.
             long firstHeight = round.timeoutHeights.getOrDefault(pledgeId, Math.max(declineHeight, decision.height()));
-            long lastHeight = findLastNoticeHeight(round, firstHeight);
-            if (lastHeight <= home.end().getHeight()
+            Long lastHeight = round.noticeDueHeights.ceiling(firstHeight);
+            if (lastHeight != null
                     && round.notices.stream()
                             .noneMatch(notice -> notice.height() >= firstHeight && notice.height() <= lastHeight)) {
                 report("round " + roundId + " sent no notice for declined pledge " + pledgeId);
@@ -60,16 +59,6 @@ record DeclineAudit(Map<String, AuditedLog> logs, AuditedLog home, List<Violatio
                     "round " + roundId + " is settled, and the effect of pledge " + pledgeId
                             + " is neither issued nor cancelled"));
         }
-    }
-
-    /** An answer can become stale during a timer backlog, so only a call in a block without one ends the wait. */
-    private long findLastNoticeHeight(HomeRound round, long firstHeight) {
-        long waitEndHeight = round.getProbeWaitEndHeight(
-                home.log().hasStandbySearch(home.log().findTimerCompletionHeight(firstHeight)));
-        return round.answeredCallHeights.tailSet(firstHeight).stream()
-                .filter(height -> home.log().findTimerCompletionHeight(height) == height)
-                .findFirst()
-                .orElseGet(() -> home.log().findTimerCompletionHeight(Math.max(firstHeight, waitEndHeight)));
     }
 
     private void checkNotices(String roundId, HomeRound round, String memberId) {

@@ -2,14 +2,14 @@ package dev.troth.audit.crosslog;
 
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.core.actor.EffectResponses;
-import dev.troth.core.probe.LoggedFreshness;
+import dev.troth.core.rules.AcknowledgementTimeout;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Notice;
 import dev.troth.proto.Offer;
 import dev.troth.proto.OutcomeSummary;
-import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundOpened;
 import dev.troth.proto.StandbyCall;
@@ -66,20 +66,19 @@ final class HomeRound {
     final List<SentNotice> notices = new ArrayList<>();
     boolean settled;
 
-    /** The heights of the calls at which no owner's answer was outstanding, so that their notices had nothing to await. */
-    final NavigableSet<Long> answeredCallHeights = new TreeSet<>();
+    /** For each cancellation, the first height from it on at which the home had nothing to await before its notice. */
+    final NavigableSet<Long> noticeDueHeights = new TreeSet<>();
 
-    private final String homeId;
     private final boolean confirmsFirmPledges;
     private final boolean hasMaxKw;
     private boolean hasConditionalStandby;
     /** The retained pledges that are not called, released or declined. */
     private final Set<String> callableIds = new HashSet<>();
 
-    private long standbyEndHeight;
+    /** The block time of the last event that can have cancelled or silenced an effect. */
+    private long lossMillis;
 
-    HomeRound(String homeId, RoundOpened opened) {
-        this.homeId = homeId;
+    HomeRound(RoundOpened opened) {
         confirmsFirmPledges = opened.getTerms().getConfirmFirmPledges();
         hasMaxKw = opened.getTerms().getMaxKw() != 0;
         rules = Rules.decode(opened.getRulesVersion());
@@ -87,19 +86,34 @@ final class HomeRound {
     }
 
     /**
-     * Returns the last height at which a call, and so a notice, can wait for a standby owner's answer to a probe: 0 if none
-     * can, and {@link Long#MAX_VALUE} if one still can.
+     * Returns whether a call, and so a notice, can be waiting for the answer to a probe after the last block of {@code probes}.
      *
-     * @param hasStandbySearch whether the notice was due in a block of version 5, which also probes before a conditional call
+     * @param retiredIds the organizations whose probes the home discards, although it awaits their answers
      */
-    long getProbeWaitEndHeight(boolean hasStandbySearch) {
-        if (!confirmsFirmPledges || !(hasMaxKw || (hasConditionalStandby && hasStandbySearch))) {
-            return 0;
+    boolean mayAwaitAnswer(ProbeLog probes, Set<String> retiredIds, Rules blockRules) {
+        boolean hasStandbySearch = blockRules.has(Feature.STANDBY_SEARCH);
+        if (callableIds.isEmpty()
+                || !confirmsFirmPledges
+                || !(hasMaxKw || (hasConditionalStandby && hasStandbySearch))) {
+            return false;
         }
-        return callableIds.isEmpty() ? standbyEndHeight : Long.MAX_VALUE;
+        return callableIds.stream()
+                        .map(Identifiers::getOrganizationId)
+                        .anyMatch(id -> probes.mayBecomeFresh(id) || retiredIds.contains(id))
+                || (hasStandbySearch
+                        && probes.getTimeMillis() < lossMillis + AcknowledgementTimeout.MAX_MILLIS
+                        && audience.stream().anyMatch(id -> probes.mayBeOverdue(id) || retiredIds.contains(id)));
+    }
+
+    /** Returns whether {@code event}, which was applied, can have made a notice due. */
+    boolean mayRequireNotice(RoundEvent event) {
+        return !decisions.isEmpty() && isLoss(event) && !(cancellationHeights.isEmpty() && timeoutHeights.isEmpty());
     }
 
     void applyEvent(RoundEvent event, long height, long timeMillis) {
+        if (isLoss(event)) {
+            lossMillis = timeMillis;
+        }
         if (event.getOfferAnswered().hasNumber()) {
             Offer offer = event.getOfferAnswered().getOffer();
             offers.add(new AcceptedOffer(
@@ -123,17 +137,10 @@ final class HomeRound {
                         .pledges()
                         .put(pledgeId, new Resolution(call.getCalledKw(position), /* deferred= */ false));
                 callHeights.put(pledgeId, height);
-                endStandby(pledgeId, height);
-            }
-            var freshness = new LoggedFreshness(homeId, event.getFreshnessList(), timeMillis);
-            if (event.getFreshnessList().stream().noneMatch(PeerFreshness::getOverdue)
-                    && callableIds.stream()
-                            .allMatch(
-                                    id -> freshness.isFresh(Identifiers.getOrganizationId(id), /* readyMillis= */ 0))) {
-                answeredCallHeights.add(height);
+                callableIds.remove(pledgeId);
             }
         } else if (event.hasStandbyReleased()) {
-            event.getStandbyReleased().getNumbersList().forEach(number -> endStandby(getPledgeId(number), height));
+            event.getStandbyReleased().getNumbersList().forEach(number -> callableIds.remove(getPledgeId(number)));
         } else if (event.hasAcknowledgementTimedOut()) {
             event.getAcknowledgementTimedOut()
                     .getNumbersList()
@@ -142,7 +149,7 @@ final class HomeRound {
             event.getActivated().getNumbersList().forEach(number -> activationHeights.put(getPledgeId(number), height));
         } else if (EffectResponses.isCancelling(event.getEffectReported().getResponse())) {
             cancellationHeights.put(getPledgeId(event.getEffectReported().getNumber()), height);
-            endStandby(getPledgeId(event.getEffectReported().getNumber()), height);
+            callableIds.remove(getPledgeId(event.getEffectReported().getNumber()));
         } else if (event.hasNoticeSent()) {
             Notice notice = event.getNoticeSent();
             notices.add(new SentNotice(
@@ -171,10 +178,12 @@ final class HomeRound {
         return pledges;
     }
 
-    private void endStandby(String pledgeId, long height) {
-        if (callableIds.remove(pledgeId)) {
-            standbyEndHeight = height;
-        }
+    private static boolean isLoss(RoundEvent event) {
+        return event.hasDecided()
+                || event.hasAcknowledgementOverdue()
+                || event.hasAcknowledgementTimedOut()
+                || event.hasParticipantRetired()
+                || EffectResponses.isCancelling(event.getEffectReported().getResponse());
     }
 
     private String getPledgeId(int number) {

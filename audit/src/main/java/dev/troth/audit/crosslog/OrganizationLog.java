@@ -104,11 +104,10 @@ public final class OrganizationLog {
     private final Map<String, Rules> rulesByRound = new HashMap<>();
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
-    /** The heights of the blocks whose work bound left a due timer unfired. */
-    private final Set<Long> timerBacklogHeights = new HashSet<>();
+    private final ProbeLog probes = new ProbeLog();
 
-    /** The first height whose rules probe before a conditional call. */
-    private long standbySearchHeight = Long.MAX_VALUE;
+    /** The rounds with a cancellation whose notice is not due yet. */
+    private final Set<HomeRound> roundsAwaitingNotice = new HashSet<>();
 
     /** Takes the blocks of a replay, in order. */
     public void addBlock(SealedBlock block) {
@@ -122,25 +121,20 @@ public final class OrganizationLog {
                 addRetirement(event.getOrganization().getRetirementChanged(), block);
             }
         }
-        if (block.getOutput().nextTimerMillis() <= block.getOutput().timeMillis()) {
-            timerBacklogHeights.add(block.getHeight());
-        }
-        if (Rules.decode(block.getHeader().getRulesVersion()).has(Feature.STANDBY_SEARCH)) {
-            standbySearchHeight = Math.min(standbySearchHeight, block.getHeight());
+        probes.addBlock(block);
+        // A notice is timer work, which a busy block leaves to later ones.
+        if (block.getOutput().nextTimerMillis() > block.getOutput().timeMillis()) {
+            recordDueNotices(block.getHeight(), Rules.decode(block.getHeader().getRulesVersion()));
         }
     }
 
-    boolean hasStandbySearch(long height) {
-        return height >= standbySearchHeight;
-    }
-
-    /** Returns the height by which every timer that was due at {@code dueHeight} has fired. It may follow the last block. */
-    long findTimerCompletionHeight(long dueHeight) {
-        long height = dueHeight;
-        while (timerBacklogHeights.contains(height)) {
-            height++;
+    private void recordDueNotices(long height, Rules blockRules) {
+        for (HomeRound round : List.copyOf(roundsAwaitingNotice)) {
+            if (!round.mayAwaitAnswer(probes, retirementHeights.keySet(), blockRules)) {
+                round.noticeDueHeights.add(height);
+                roundsAwaitingNotice.remove(round);
+            }
         }
-        return height;
     }
 
     private void addRetirement(Retirement retirement, SealedBlock block) {
@@ -158,11 +152,13 @@ public final class OrganizationLog {
         if (event.getOrganization().hasGenesis()) {
             organizationId = event.getOrganization().getGenesis().getOrganizationId();
         } else if (event.getRound().hasOpened()) {
-            homeRounds.put(
-                    actorId, new HomeRound(organizationId, event.getRound().getOpened()));
+            homeRounds.put(actorId, new HomeRound(event.getRound().getOpened()));
         } else if (event.hasRound()) {
-            Objects.requireNonNull(homeRounds.get(actorId))
-                    .applyEvent(event.getRound(), event.getHeight(), event.getTimeMillis());
+            HomeRound round = Objects.requireNonNull(homeRounds.get(actorId));
+            round.applyEvent(event.getRound(), event.getHeight(), event.getTimeMillis());
+            if (round.mayRequireNotice(event.getRound())) {
+                roundsAwaitingNotice.add(round);
+            }
         } else if (event.getParticipation().hasAnnounced()) {
             windowsByRound.put(actorId, event.getParticipation().getAnnounced().getWindow());
             rulesByRound.put(actorId, Rules.decode(event.getParticipation().getRulesVersion()));
