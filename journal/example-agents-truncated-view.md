@@ -19,4 +19,13 @@ The lists still tell which of all open rounds to read again, with one request a 
 
 **Cost.** Three response fields, and a third pass over the holdings in a read with a window. Against release 0.4.0, the offer omits the energy of locks beyond the first 1,000 holders.
 
-**What stays.** The fifth round still has no `round_id`. A commitment's row stores four names, so the fix needs a rules change with new rows and charges. It was not attempted.
+## The fifth round of one window had no id
+
+**Cause.** A commitment's row stored the ids of four rounds, which is what a refusal names. The view took its holders from the same list, although the manual promises the first 1,000.
+
+**Fix** (`NAMED_COMMITMENTS`, blocks of rules version 5). A commitment stores up to 1,000 rounds. The holder without an id is then the 1,001st, which the view omits and reports as `holders_truncated`. Refusals still name four.
+Rounds that a commitment left unnamed under earlier rules stay so until it is pruned.
+
+**Tests.** `ResourceViewTest.namesEachRoundThatCommitsOneWindow` and `truncatesTheHoldersOfOneWindowAfter1000NamedRounds` fail without it.
+
+**Cost** (argued). Each further round is charged 16 bytes in each commitment, and its id once for the organization, as if it had a window of its own. A commitment copies its amounts for each new pledge, at most 12 kB, and a checkpoint writes its whole row, at most about 140 kB.

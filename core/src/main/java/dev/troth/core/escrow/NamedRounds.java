@@ -1,12 +1,14 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundCommitment;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * so each id is stored and charged once.
  */
 final class NamedRounds {
-    /** The first {@link Holders#MAX_NAMED_ROUNDS} rounds of one commitment. Immutable, so a capture shares it. */
+    /** The first rounds of one commitment, up to the limit of the rules. Immutable, so a capture shares it. */
     sealed interface Names {
         /** {@code committedKw} is that of the whole commitment. */
         List<RoundCommitment> listRounds(long committedKw);
@@ -50,19 +52,39 @@ final class NamedRounds {
 
         @Override
         public List<RoundCommitment> listRounds(long committedKw) {
-            return IntStream.range(0, entries.length)
-                    .mapToObj(index -> entries[index].describeCommitment(amountsKw[index]))
-                    .toList();
+            // A refusal reads only the first few.
+            return new AbstractList<>() {
+                @Override
+                public RoundCommitment get(int index) {
+                    return entries[index].describeCommitment(amountsKw[index]);
+                }
+
+                @Override
+                public int size() {
+                    return entries.length;
+                }
+            };
         }
     }
 
     /** Apart from the characters of the id. It includes the round's window. */
     private static final long ENTRY_BYTES = 160;
 
+    /** It covers {@link Holders#MAX_NAMED_ROUNDS} rounds. */
     private static final long AMOUNTS_BYTES = 104;
+
+    /** A reference and an amount, for each further round. */
+    private static final long EXTRA_AMOUNT_BYTES = 16;
 
     private final Map<String, Entry> entriesById = new HashMap<>();
     private long chargedBytes;
+    private int maxRoundCount = Holders.MAX_NAMED_ROUNDS;
+
+    /** A view lists no more holders than a commitment names, so it truncates the holder of the unnamed rounds. */
+    void applyRules(Rules rules) {
+        maxRoundCount =
+                rules.has(Feature.NAMED_COMMITMENTS) ? ResourceSnapshot.MAX_ENTRY_COUNT : Holders.MAX_NAMED_ROUNDS;
+    }
 
     /** Returns the names of a commitment of {@code previousKw} after a round has added {@code kw}. */
     Names addRound(@Nullable Names names, long previousKw, String roundId, long kw) {
@@ -94,7 +116,7 @@ final class NamedRounds {
         if (entries.length == 1 && amountsKw[0] == committedKw) {
             return entries[0];
         }
-        chargedBytes += AMOUNTS_BYTES;
+        chargedBytes += computeAmountsBytes(entries.length);
         return new Amounts(entries, amountsKw);
     }
 
@@ -103,7 +125,7 @@ final class NamedRounds {
             case null -> {}
             case Entry only -> releaseEntry(only);
             case Amounts amounts -> {
-                chargedBytes -= AMOUNTS_BYTES;
+                chargedBytes -= computeAmountsBytes(amounts.entries.length);
                 Arrays.stream(amounts.entries).forEach(this::releaseEntry);
             }
         }
@@ -117,16 +139,21 @@ final class NamedRounds {
         Entry[] entries = amounts.entries;
         int index = entry == null ? -1 : Arrays.asList(entries).indexOf(entry);
         if (index < 0) {
-            if (entries.length == Holders.MAX_NAMED_ROUNDS) {
+            if (entries.length >= maxRoundCount) {
                 return amounts;
             }
             index = entries.length;
+            chargedBytes += computeAmountsBytes(index + 1) - computeAmountsBytes(index);
             entries = Arrays.copyOf(entries, index + 1);
             entries[index] = retainEntry(entry, roundId);
         }
         long[] amountsKw = Arrays.copyOf(amounts.amountsKw, entries.length);
         amountsKw[index] += kw;
         return new Amounts(entries, amountsKw);
+    }
+
+    private static long computeAmountsBytes(int roundCount) {
+        return AMOUNTS_BYTES + EXTRA_AMOUNT_BYTES * Math.max(0, roundCount - Holders.MAX_NAMED_ROUNDS);
     }
 
     private Entry retainEntry(@Nullable Entry existing, String roundId) {

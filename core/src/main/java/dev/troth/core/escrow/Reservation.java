@@ -75,14 +75,14 @@ final class Reservation extends WindowMap.Node<Reservation> {
         names = tables.namedRounds.createNames(remaining, committedKw);
     }
 
-    /** Returns the first {@link Holders#MAX_NAMED_ROUNDS} rounds that committed capacity. */
+    /** Returns the first rounds that committed capacity, up to the limit of {@link NamedRounds}. */
     List<RoundCommitment> getNamedRounds() {
         return names == null ? List.of() : names.listRounds(committedKw);
     }
 
     /** Adds the ids of the first few rounds that have committed or firm capacity. */
     void collectRoundIds(Set<String> roundIds) {
-        getNamedRounds().forEach(round -> roundIds.add(round.getRoundId()));
+        getNamedRounds().stream().limit(Holders.MAX_NAMED_ROUNDS).forEach(round -> roundIds.add(round.getRoundId()));
         if (roundIds.size() < Holders.MAX_NAMED_ROUNDS) {
             streamPledges()
                     .limit(Holders.MAX_NAMED_ROUNDS)

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResourceSnapshot implements ResourceView {
     /** Bounds the intervals and the holders of one view. */
-    private static final int MAX_ENTRY_COUNT = 1_000;
+    static final int MAX_ENTRY_COUNT = 1_000;
     /** One more holder shows that the list is truncated. */
     private static final int MAX_COPIED_HOLDER_COUNT = MAX_ENTRY_COUNT + 1;
     /** An interval visits every window that has a shared pledge, so with many of those a view has fewer intervals. */

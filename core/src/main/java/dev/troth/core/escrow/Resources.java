@@ -76,6 +76,7 @@ public final class Resources {
     /** Charges the memory as {@code rules} do. */
     public void applyRules(Rules rules) {
         memory.setRates(ChargeRates.of(rules), byNumber);
+        tables.namedRounds.applyRules(rules);
     }
 
     /** Applies a logged {@code pledge_memory_gib}. A limit below what is charged only refuses new input. */

@@ -176,7 +176,7 @@ public enum Feature {
     LOSS_REPORTS(5),
     /** A member that has abandoned a round gets the home's certified outcome from any member that has it. */
     OUTCOME_FORWARDING(5),
-    /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} is running. */
+    /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} or {@code valid_for} is running. */
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */
     SLOW_LINK_PROBES(5),
@@ -184,7 +184,10 @@ public enum Feature {
     CHECKED_DEADLINES(5),
     /** A default audience omits the members that are not known to have warnings. */
     MINIMUM_ROUND_VERSION(5),
-    /** A home refuses an {@code acknowledge_within} that would end too late for the stand-down of {@code required_kw}. */
+    /**
+     * A home refuses an {@code acknowledge_within} that would end too late for the stand-down of {@code required_kw},
+     * and sets a default {@code decide_by} that keeps it in time.
+     */
     CHECKED_ACKNOWLEDGEMENT_LEAD(5),
     /** The TARGET_LOST notice of a called pledge has the call's {@code remaining_kw}, not the round's earlier one. */
     CALL_REMAINING_KW(5),
@@ -237,6 +240,8 @@ public enum Feature {
     DELETION_BESIDE_EMPTY_GRANTS(5),
     /** A participant's departure waits only for the windows in which it has a commitment. */
     COMMITTED_DELIVERY_END(5),
+    /** A commitment names as many of its rounds as a resource's view can list. */
+    NAMED_COMMITMENTS(5),
     /** Any operator may cancel a round, not only its opener. */
     SHARED_CANCELLATION(4),
     /** An operator may withdraw a pledge, which an outage needs while the pledge's round is open. */

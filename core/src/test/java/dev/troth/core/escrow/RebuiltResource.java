@@ -61,6 +61,7 @@ final class RebuiltResource {
     }
 
     void applyEvent(Event event, Rules rules) {
+        resources.applyRules(rules);
         EscrowEvent body = event.getEscrow();
         PledgeEvent pledgeEvent = EscrowEventCodec.decodePledgeEvent(body);
         if (pledgeEvent != null) {

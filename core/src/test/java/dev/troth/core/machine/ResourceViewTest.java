@@ -23,7 +23,6 @@ import dev.troth.proto.Window;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A resource's view and the check of a put agree with what a write gets. */
@@ -100,17 +99,43 @@ class ResourceViewTest extends ResourceScenario {
         return IntStream.range(0, 1_000).mapToObj(factory).toList();
     }
 
-    /** Expected failure: the last holder should be home:round-4. */
     @Test
-    @Tag("known-issue")
-    void omitsTheIdOfTheFifthRoundThatCommitsOneWindow() {
+    void namesEachRoundThatCommitsOneWindow() {
         putAccepted(ADMIN, createTerms());
-        for (int index = 0; index < 5; index++) {
+        for (int index = 0; index < 6; index++) {
             commitPower(createWindow(1, 2), 1);
+            federation.storeCheckpoints();
         }
 
         assertThat(getResource(BATTERY).getHoldersList())
                 .extracting(EscrowHolder::getRoundId)
-                .containsExactly("home:round-0", "home:round-1", "home:round-2", "home:round-3", "");
+                .containsExactlyElementsOf(IntStream.range(0, 6)
+                        .mapToObj(index -> "home:round-" + index)
+                        .toList());
+    }
+
+    @Test
+    void truncatesTheHoldersOfOneWindowAfter1000NamedRounds() {
+        putAccepted(ADMIN, createResourceTerms(2_000));
+        federation.executeCommands(
+                "east",
+                Requests.OPERATOR,
+                createCommands(index -> Requests.createOpen(
+                        "east:open-" + index,
+                        Requests.createRoundTerms(1).addAudience("east").setWindow(createWindow(1, 2)))));
+        federation.executeCommands(
+                "east",
+                ADMIN,
+                createCommands(index ->
+                        Requests.createSubmit("east:open-" + index, "firm-" + index, Requests.createFirm(BATTERY, 1))));
+        federation.runUntil(Requests.DEADLINE + 1_000);
+        assertThat(getResource(BATTERY).getHoldersTruncated()).isFalse();
+
+        commitPower(createWindow(1, 2), 1);
+
+        assertThat(getResource(BATTERY).getHoldersTruncated()).isTrue();
+        assertThat(getResource(BATTERY).getHoldersList())
+                .hasSize(1_000)
+                .allMatch(holder -> holder.getCommitted() && holder.getRoundId().startsWith("east:open-"));
     }
 }
