@@ -300,6 +300,10 @@ public final class ParticipationHost {
         decided.evictStored(storedHeight);
     }
 
+    Rules getBlockRules() {
+        return log.getRules();
+    }
+
     public DeliveryEnd getDeliveryEnd() {
         return deliveryEnd;
     }

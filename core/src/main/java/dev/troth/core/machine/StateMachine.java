@@ -261,6 +261,9 @@ public final class StateMachine {
         if (rules.has(Feature.RETIREMENT) && !previousRules.has(Feature.RETIREMENT)) {
             actors.participations.getDeliveryEnd().beginTracking(actors.participations.getDecidedCount());
         }
+        if (rules.has(Feature.COMMITTED_DELIVERY_END) && !previousRules.has(Feature.COMMITTED_DELIVERY_END)) {
+            actors.participations.getDeliveryEnd().restartTracking(actors.participations.getDecidedCount());
+        }
         if (rules.has(Feature.COMPLETE_ESCROW_LOG) && !previousRules.has(Feature.COMPLETE_ESCROW_LOG)) {
             actors.escrow.logState();
         }
