@@ -126,14 +126,56 @@ The earlier tests missed it: with one owner, all requests time out in one block 
 **Tests.** `GrantPriorityTest.finalizesEverySecondRoundOfAChainThatWouldOutlastGrace` fails without it. `ContendedChainTest` now requires the latency of version 4 for its chain that outlasts grace, and `RandomChainTest` requires yields under both versions.
 
 **Cost.** Such a chain can be predicted wrongly again, which takes a cancellation or a fault. A chain that nothing predicts, or whose links take over 250 ms, can still lose its order after `grace`.
- `GrantPriorityTest.finalizesLaterRoundsOfACappedChainThatOutlastsGrace` is the expected failure.
+
+## Capped chains, in rules version 5
+
+**Found by** the same model. In a chain of 60 rounds with a cap and a grace of 1 s, later rounds took the capacity of parked ones.
+
+**Cause.** The prediction assumed that a cap can release any grant, so it predicted nothing behind a capped round.
+
+**Fix** (`CAPPED_PREDICTIONS`). A round commits at least its target, so a cap releases at most the pledged kW beyond it. The rest of a grant counts as committed.
+
+**Tests.** `GrantPriorityTest.finalizesEverySecondRoundOfAChainThatWouldOutlastGrace` has a case with a cap, which was the expected failure. Under version 5,
+`ContendedChainTest.parksAndResumesAChainOfCappedRounds` gives each round a pledge whose condition is false, so that it still covers parking.
+
+**Cost.** A capped chain can now be predicted wrongly, like any other. A capped round whose pledges exceed its target by a whole grant is still not predicted.
+
+## The work of a prediction
+
+A model that read the code suspected that any number of rounds could yield in one block. They cannot: a block predicts once, for at most 5,000 pledges, so it sends at most 5,000 requests for yields.
+
+The searches were not bounded, though. Each of 80 rounds of 60 pledges could take two searches of 3 x 2^20 steps, which would be several seconds in one block (argued; most results are cached).
+With `BOUNDED_PREDICTION_STEPS`, a prediction that has used 12 x 2^20 steps skips the rounds that may need a search. `PredictionWorkTest` fails without that.
+The cost: behind about four waiting rounds whose searches reach their limit, a chain with several pledges in a claim resolves one round after another.
+
+## Three inversions that remain
+
+In each, an earlier round gives up capacity because it is expected to abort, and the expectation is wrong. The later round does commit the capacity, and `taken_by` names it.
+Each fix below was built and passes the case of its expected failure. Each makes the later round wait for an outcome that a paused organization, or the chain's length, can delay beyond `decide_by`.
+The figures are from state machines 60 ms apart, with rounds that need both of their resources.
+
+| Inversion | Fix that was built | Chain | Finalized and expired with it | Without it |
+| --- | --- | --- | --- | --- |
+| A round parks for an intent, and the intending round is cancelled | Within grace, park only if the target is not attainable | 20 rounds behind the rival of a stalled round. From the third on, `decide_by` is 1 s | 1 and 18 | 10 and 0 |
+| The same | For half of its grace, a parked claim counts before later grants, unless a waiting round of that resource could expire | The same | 1 and 18 | 10 and 0 |
+| A wrong prediction | No round yields | 40 rounds, a `decide_by` of 1 s, no fault | 6 and 28 | 20 and 0 |
+| A chain of two homes outlasts grace | Requests time out only after 30 s | 20 rounds behind a paused home's grant, a `decide_by` of 10 s | 0 and 20 | 10 and 0 |
+
+The second fix passed every test of `GrantPriorityTest`, because none had a round without `decide_by` between the parked round and the one that expires. `finalizesTheOnlyRoundOfAChainThatHasDecideByBehindAParkedRound` now catches it.
+Without any `decide_by`, the first two delay the last finalization from 0.4 s to 4.6 and 3.1 s. The last inversion costs little: 29 of 60 rounds finalize in place of 30, after 1.8 s in place of 4.6 s.
+
+Not built: a cancellation could revoke all yields of its home, and lower the grants that their successors have not committed yet. That needs two new events, and covers only the round trip after a yield.
+A predicted winner that stalls would still invert the order.
+
+The expected failures are `IntentKnownIssueTest.abortsARoundThatParkedForTheIntentOfACancelledRound`, and in `GrantPriorityTest`, `finalizesTheLaterRoundAfterAWrongPredictionIfTheChainCouldReachDecideBy` and
+`finalizesLaterRoundsOfAChainOfAlternatingHomesThatOutlastsGrace`.
 
 ## Chains of several homes, in rules version 5
 
 The 17 of 40 above were a race, and no prediction. The first request of `north:c101` reached the owner 1 ms before that of the earlier `home:c100`, got both grants, and decided in the block of that report. The recall came too late.
 
 The owner already knows the earlier round's pledges and deadline. With `MERGED_PRIORITY` it raises no later grant into their kW until that round's first request arrives, or 250 ms after its deadline. It recalls nothing for them.
-The bound is necessary: the owner cannot tell a slow request from a home that is cut off, and waiting for that one is the gridlock that shared pledges exist to avoid. A request that is later than that can still lose the race.
+The bound is necessary: the owner cannot tell a slow request from a home that is cut off, and waiting for that one is the gridlock that shared pledges exist to avoid. A request that is later than that can still lose the race, and so can any request [beside a round that could expire](expiry-by-a-wait-for-priority.md).
 
 **Tests.** `GrantPriorityTest.finalizesEverySecondRoundOfAChainOfAlternatingHomes` has 20 of 40, and `stopsAwaitingTheRequestOfAnUnreachableHome` the bound. `GrantOracle` recomputes the rule.
 

@@ -49,3 +49,15 @@ Two cases of `ClosingTest`, on expiry and on parking, run under version 5 again.
 later round with an intent, which version 4 did not await. If B is cancelled after C has parked, D can have taken r3.
 
 `IntentKnownIssueTest` has an expected failure for the parking. The unreachable later round [no longer causes an expiry](expiry-by-a-wait-for-priority.md).
+
+## Why the wait for an intent ends before `decide_by`
+
+A round that meets its target, and waits for kW that a rival intends, has three choices when `decide_by` precedes the end of grace.
+
+| Choice | Result |
+| --- | --- |
+| Wait for all of grace | It expires, where version 4 finalizes. Built again with today's rules: 20 of 20 rounds of a chain behind one stalled round expire, and none does with the cutoff |
+| Finalize at `decide_by` | Every owner refuses an outcome from that time or later, and no block is certain to fall in the millisecond before |
+| **Stop at the cutoff** | The pledge is `UNCONFIRMED`. Version 4 did not wait at all, and called it `CAPACITY_TAKEN` |
+
+So the promise keeps its "not until `decide_by`". It covers a later round's intent too, [where the recall could outlast `decide_by`](expiry-by-a-wait-for-priority.md).

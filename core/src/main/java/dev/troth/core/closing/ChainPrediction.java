@@ -2,6 +2,7 @@ package dev.troth.core.closing;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ final class ChainPrediction {
     /** A prediction compares this many pairs of claims in the time that one pledge takes. */
     private static final int VISITS_PER_WORK = 64;
 
+    /** About four searches that reach their limit. Afterwards only the rounds that need no search are predicted. */
+    private static final long MAX_SEARCH_STEPS = 12 << 20;
+
     private enum Result {
         UNKNOWN,
         FINALIZES,
@@ -47,6 +51,9 @@ final class ChainPrediction {
 
         /** The number of links from a decided round. */
         int depth;
+
+        /** The most kW of one grant that a finalization releases. */
+        long releasableKw;
 
         PredictedRound(ClosingRound round) {
             this.round = round;
@@ -81,18 +88,24 @@ final class ChainPrediction {
 
     private final Map<String, List<Holding>> holdingsByResource = new HashMap<>();
     private long visitCount;
+    private long searchStepCount;
 
     Map<String, RoundEvent> decideYields(
             List<WaitChains.Decision> decisions,
             Collection<ClosingRound> waitingRounds,
             Function<ClosingRound, HomeContext> contexts) {
+        Rules rules = contexts.apply(waitingRounds.iterator().next()).blockRules();
         List<PredictedRound> predicted = new ArrayList<>();
         long work = 0;
         for (WaitChains.Decision decision : decisions) {
             if (work + decision.claims().size() <= MAX_WORK / 2) {
                 work += decision.claims().size();
-                addRound(decision.round(), decision.claims()).result =
-                        decision.finalizes() ? getSuccessResult(decision.round()) : Result.ABORTS;
+                PredictedRound decided = addRound(decision.round(), decision.claims());
+                if (decision.finalizes()) {
+                    markFinalizing(decided, rules);
+                } else {
+                    decided.result = Result.ABORTS;
+                }
             }
         }
         for (ClosingRound round : waitingRounds) {
@@ -142,6 +155,11 @@ final class ChainPrediction {
 
     private void predictResult(PredictedRound predicted, HomeContext home) {
         ClosingRound round = predicted.round;
+        if (searchStepCount > MAX_SEARCH_STEPS
+                && home.blockRules().has(Feature.BOUNDED_PREDICTION_STEPS)
+                && mayNeedSearch(predicted)) {
+            return;
+        }
         Selections selections = round.getClosingState().getSelections();
         long[] certainKw = new long[predicted.holdings.size()];
         long[] possibleKw = new long[certainKw.length];
@@ -157,15 +175,22 @@ final class ChainPrediction {
                 selections.getActive(),
                 round.getPledges().selectByOwner(owner -> home.freshness().isOverdue(round.getOrganizationId(owner))));
         Selector.Result selected = selections.select(claim -> certainKw[claim.index], responsive, home);
+        searchStepCount += selected.stepCount();
         if (selected.meetsTarget()) {
-            predicted.result = getSuccessResult(round);
+            markFinalizing(predicted, home.blockRules());
             long[] selectedKw = round.getClosingState().getClaims().sumPledges(selected.members()::get);
             predicted.holdings.forEach(holding -> takeReleasedKw(holding, selectedKw[holding.claim.index]));
-        } else if (!selections
-                .select(claim -> possibleKw[claim.index], selections.getActive(), home)
-                .meetsTarget()) {
-            predicted.result = Result.ABORTS;
+            return;
         }
+        Selector.Result possible = selections.select(claim -> possibleKw[claim.index], selections.getActive(), home);
+        searchStepCount += possible.stepCount();
+        predicted.result = possible.meetsTarget() ? Result.UNKNOWN : Result.ABORTS;
+    }
+
+    /** A selection searches only among the pledges of one claim, or for a set within {@code max_kw}. */
+    private static boolean mayNeedSearch(PredictedRound predicted) {
+        return predicted.round.getPledges().getShared().cardinality() > predicted.holdings.size()
+                || predicted.round.getTerms().getMaxKw() != 0;
     }
 
     /** Sets the claim's elements of both arrays. Unless a rival commits, it may be waiting for another home's round. */
@@ -177,7 +202,10 @@ final class ChainPrediction {
             if (holding.kw < neededKw && rival.kw > 0 && holding.competesWith(rival)) {
                 switch (rival.holder.result) {
                     case UNKNOWN -> undecidedKw += rival.kw;
-                    case FINALIZES -> isTaken = true;
+                    case FINALIZES -> {
+                        undecidedKw += Math.min(rival.kw, rival.holder.releasableKw);
+                        isTaken |= rival.kw > rival.holder.releasableKw;
+                    }
                     case ABORTS -> releasedKw += rival.kw;
                 }
                 holding.holder.depth = Math.max(holding.holder.depth, rival.holder.depth + 1);
@@ -203,8 +231,13 @@ final class ChainPrediction {
         }
     }
 
-    /** A cap can release any of a round's grants. */
-    private static Result getSuccessResult(ClosingRound round) {
-        return round.getTerms().getCapKw() == 0 ? Result.FINALIZES : Result.UNKNOWN;
+    /** A cap can release any of a round's grants, but in total only what its pledges have beyond the target. */
+    private static void markFinalizing(PredictedRound predicted, Rules rules) {
+        ClosingRound round = predicted.round;
+        predicted.result = Result.FINALIZES;
+        if (round.getTerms().getCapKw() != 0) {
+            predicted.releasableKw =
+                    rules.has(Feature.CAPPED_PREDICTIONS) ? round.getPledgedKw() - round.getTargetKw() : Long.MAX_VALUE;
+        }
     }
 }

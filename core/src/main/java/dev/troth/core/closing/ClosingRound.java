@@ -20,6 +20,9 @@ public interface ClosingRound {
 
     long getTargetKw();
 
+    /** Returns at least the kW of the active pledges. */
+    long getPledgedKw();
+
     ClosingPledges getPledges();
 
     /** Returns the audience indexes of the organizations that the round probes before its deadline. */

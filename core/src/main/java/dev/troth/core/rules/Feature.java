@@ -232,6 +232,10 @@ public enum Feature {
     ADVISORY_INTENTS(5),
     /** The rounds of a chain yield only if one of them could otherwise reach its limit or outlast its grace. */
     YIELDS_ONLY_NEAR_LIMIT(5),
+    /** The prediction of a chain counts the kW that a capped round needs for its target as committed. */
+    CAPPED_PREDICTIONS(5),
+    /** The searches of a chain's prediction have a bounded number of steps. */
+    BOUNDED_PREDICTION_STEPS(5),
     /** Locks and grants have one order of priority. */
     MERGED_PRIORITY(5),
     /** A firm pledge that only grants or recallable locks exclude gets a retryable refusal. */

@@ -359,7 +359,7 @@ class ClosingTest extends Scenario {
         }
 
         // Before version 5 the chain takes two round trips. Since then each round takes a report and a probe.
-        federation.runUntil(DEADLINE + (initialRules.has(Feature.ADVISORY_INTENTS) ? roundIds.size() * 140L : 150));
+        federation.runUntil(DEADLINE + (initialRules.has(Feature.ADVISORY_INTENTS) ? roundIds.size() * 105L : 150));
 
         assertThat(roundIds).allMatch(roundId -> getRound(roundId).getStatus() == ROUND_STATUS_FINALIZED);
         assertThat(getRound("home:r29").getPledgesList())

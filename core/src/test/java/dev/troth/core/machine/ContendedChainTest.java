@@ -1,6 +1,7 @@
 package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
@@ -10,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Condition;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import java.util.ArrayList;
@@ -92,11 +94,21 @@ class ContendedChainTest extends Scenario {
         Promises.checkAll(federation);
     }
 
-    /** A cap makes a round's commitments unpredictable. */
+    /** A cap makes a round's commitments unpredictable. From rules version 5, that takes pledges beyond the target. */
     @Test
     void parksAndResumesAChainOfCappedRounds() throws VerificationException {
         List<String> roundIds = openChain(
                 ROUND_COUNT, _ -> "home", createRoundTerms(20).setCapKw(20).setGraceMillis(GRACE_MILLIS));
+        if (initialRules.includes(Rules.VERSION_5)) {
+            putResources(10 * ROUND_COUNT, "east:spare");
+            Condition unmet = Condition.newBuilder().setTotalAtLeastKw(1_000).build();
+            for (int index = 0; index < ROUND_COUNT; index++) {
+                submitPledge(
+                        roundIds.get(index),
+                        "spare" + index,
+                        createFirm("east:spare", 10).setCondition(unmet));
+            }
+        }
 
         federation.runUntil(DEADLINE + 60_000);
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which round gets a contended resource, and what the others are told. */
 class GrantPriorityTest extends Scenario {
@@ -86,20 +87,25 @@ class GrantPriorityTest extends Scenario {
     void finalizesAChainBehindTheRivalOfAStalledRoundBeforeDecideBy() {
         List<String> roundIds =
                 openChain(20, /* alternatesHomes= */ false, createRoundTerms(10).setDecideByMillis(DEADLINE + 1_000));
-        openRound("home:a-stalled", createRoundTerms(20));
-        putResources(10, "west:factory");
-        submitAccepted("home:a-stalled", "factory", createFirm("west:factory", 10));
-        putResources(10, "east:pump");
-        submitAccepted("home:a-stalled", "stalled", createShared("east:pump", 10));
-        openRound("home:b-rival", createRoundTerms(10));
-        submitAccepted("home:b-rival", "rival-pump", createShared("east:pump", 10));
-        submitAccepted("home:b-rival", "rival", createShared("east:r0", 10));
-        federation.pause("west", DEADLINE + 6_000);
+        openRivalOfAStalledRound();
 
         federation.runUntil(DEADLINE + 1_000);
 
         assertThat(roundIds).allMatch(id -> getRound(id).getStatus() == ROUND_STATUS_FINALIZED);
         assertThat(getPledge("east:a0").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
+    }
+
+    /** The first round of the chain parks. If it kept its priority for r1, the last one would wait behind the second and third. */
+    @Test
+    void finalizesTheOnlyRoundOfAChainThatHasDecideByBehindAParkedRound() {
+        openChain(3, /* alternatesHomes= */ false, createRoundTerms(20));
+        openRound("home:d", createRoundTerms(10).setDecideByMillis(DEADLINE + 1_000));
+        submitAccepted("home:d", "last", createShared("east:r3", 10));
+        openRivalOfAStalledRound();
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(getRound("home:d").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
     }
 
     @Test
@@ -173,36 +179,41 @@ class GrantPriorityTest extends Scenario {
                         .toList());
     }
 
-    @Test
-    void finalizesEverySecondRoundOfAChainThatWouldOutlastGrace() {
-        assertThat(listFinalizedIndexesOfLongChain(createRoundTerms(20)))
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20})
+    void finalizesEverySecondRoundOfAChainThatWouldOutlastGrace(long capKw) {
+        assertThat(listFinalizedIndexesOfLongChain(
+                        /* alternatesHomes= */ false, createRoundTerms(20).setCapKw(capKw)))
                 .isEqualTo(IntStream.range(0, 30).mapToObj(index -> 2 * index).toList());
     }
 
-    /** Expected failure: a cap prevents the prediction, so requests time out, and later rounds precede the parked ones. */
+    /** Expected failure: no home can predict the chain, so requests time out, and later rounds precede the parked ones. */
     @Test
     @Tag("known-issue")
-    void finalizesLaterRoundsOfACappedChainThatOutlastsGrace() {
-        assertThat(listFinalizedIndexesOfLongChain(createRoundTerms(20).setCapKw(20)))
+    void finalizesLaterRoundsOfAChainOfAlternatingHomesThatOutlastsGrace() {
+        assertThat(listFinalizedIndexesOfLongChain(/* alternatesHomes= */ true, createRoundTerms(20)))
                 .anyMatch(index -> index % 2 == 1);
     }
 
     /** The home owns every third resource, and requests it later than the others, so the requests time out at different times. */
-    private List<Integer> listFinalizedIndexesOfLongChain(RoundTerms.Builder terms) {
+    private List<Integer> listFinalizedIndexesOfLongChain(boolean alternatesHomes, RoundTerms.Builder terms) {
         List<String> resourceIds = IntStream.rangeClosed(0, 60)
                 .mapToObj(index -> (index % 3 == 0 ? "home:r" : "east:r") + index)
                 .toList();
         resourceIds.forEach(id -> putResources(10, id));
-        IntStream.range(0, 60)
-                .forEach(index -> federation.openRound("home:c" + (100 + index), terms.setGraceMillis(1_000)));
+        List<String> roundIds = listChainRoundIds(60, alternatesHomes);
+        for (int index = 0; index < 60; index++) {
+            terms.setGraceMillis(1_000).setDeadlineMillis(DEADLINE + (alternatesHomes ? index : 0));
+            federation.openRound(roundIds.get(index), terms);
+        }
         federation.runFor(REPLY_MILLIS);
         for (int index = 0; index < 60; index++) {
-            submitPledge("home:c" + (100 + index), "a" + index, createShared(resourceIds.get(index), 10));
-            submitPledge("home:c" + (100 + index), "b" + index, createShared(resourceIds.get(index + 1), 10));
+            submitPledge(roundIds.get(index), "a" + index, createShared(resourceIds.get(index), 10));
+            submitPledge(roundIds.get(index), "b" + index, createShared(resourceIds.get(index + 1), 10));
         }
         federation.runUntil(DEADLINE + 60_000);
         return IntStream.range(0, 60)
-                .filter(index -> getRound("home:c" + (100 + index)).getStatus() == ROUND_STATUS_FINALIZED)
+                .filter(index -> getRound(roundIds.get(index)).getStatus() == ROUND_STATUS_FINALIZED)
                 .boxed()
                 .toList();
     }
@@ -279,6 +290,19 @@ class GrantPriorityTest extends Scenario {
         assertThat(getRound("north:later").getStatus()).isEqualTo(expectedStatus);
     }
 
+    /** The rival intends to commit east:r0, and waits for a resource of a round whose other owner is paused. */
+    private void openRivalOfAStalledRound() {
+        openRound("home:a-stalled", createRoundTerms(20));
+        putResources(10, "west:factory");
+        submitAccepted("home:a-stalled", "factory", createFirm("west:factory", 10));
+        putResources(10, "east:pump");
+        submitAccepted("home:a-stalled", "stalled", createShared("east:pump", 10));
+        openRound("home:b-rival", createRoundTerms(10));
+        submitAccepted("home:b-rival", "rival-pump", createShared("east:pump", 10));
+        submitAccepted("home:b-rival", "rival", createShared("east:r0", 10));
+        federation.pause("west", DEADLINE + 6_000);
+    }
+
     private List<String> cancelThirdRoundOfChain(RoundTerms.Builder terms) {
         List<String> roundIds = openChain(7, /* alternatesHomes= */ false, terms);
         while (federation.getTimeMillis() < DEADLINE + 1_000
@@ -292,9 +316,7 @@ class GrantPriorityTest extends Scenario {
 
     /** Each round has two resources of 10 kW, and shares one with either neighbor. The priorities follow the indexes. */
     private List<String> openChain(int roundCount, boolean alternatesHomes, RoundTerms.Builder terms) {
-        List<String> roundIds = IntStream.range(0, roundCount)
-                .mapToObj(index -> (alternatesHomes && index % 2 == 1 ? "north:c" : "home:c") + (100 + index))
-                .toList();
+        List<String> roundIds = listChainRoundIds(roundCount, alternatesHomes);
         IntStream.rangeClosed(0, roundCount).forEach(index -> putResources(10, "east:r" + index));
         for (int index = 0; index < roundCount; index++) {
             String roundId = roundIds.get(index);
@@ -303,5 +325,11 @@ class GrantPriorityTest extends Scenario {
             submitPledge(roundId, "b" + index, createShared("east:r" + (index + 1), 10));
         }
         return roundIds;
+    }
+
+    private static List<String> listChainRoundIds(int roundCount, boolean alternatesHomes) {
+        return IntStream.range(0, roundCount)
+                .mapToObj(index -> (alternatesHomes && index % 2 == 1 ? "north:c" : "home:c") + (100 + index))
+                .toList();
     }
 }

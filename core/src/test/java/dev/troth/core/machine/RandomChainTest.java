@@ -117,7 +117,9 @@ class RandomChainTest {
     @Test
     void decidesEveryOtherRoundBesideASilentOwner() {
         AtomicInteger yieldingRunCount = new AtomicInteger();
-        Seeds.checkAll(20, seed -> {
+        // Version 5 yields only in the runs whose chains would outlast grace, so it needs more runs for the same
+        // coverage.
+        Seeds.checkAll(rules == Rules.VERSION_4 ? 20 : 30, seed -> {
             var workload = new Workload(seed, rules);
             workload.openRounds();
             String silentId = OWNER_IDS.get(workload.random.nextInt(1, OWNER_IDS.size()));
@@ -147,7 +149,6 @@ class RandomChainTest {
             workload.federation.runUntil(DEADLINE + 120_000);
             Promises.checkAll(workload.federation);
         });
-        // Version 5 yields only in the runs whose chains would outlast grace.
-        assertThat(yieldingRunCount.get()).isGreaterThanOrEqualTo(rules == Rules.VERSION_4 ? 3 : 1);
+        assertThat(yieldingRunCount.get()).isGreaterThanOrEqualTo(3);
     }
 }
