@@ -15,6 +15,7 @@ import dev.troth.audit.participant.VerifiedParticipation;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.BundleBatch;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.MessageProof;
 import dev.troth.proto.ParticipantBundle;
 import dev.troth.proto.RoundExplanation;
@@ -39,6 +40,10 @@ class AbandonmentEvidenceTest {
         assertThat(explanation.getAbandoned()).isTrue();
         assertThat(explanation.getSettled()).isFalse();
         assertThat(explanation.getTimelineList()).map(TimelineEntry::getKind).containsOnlyOnce("abandoned");
+        assertThat(explanation.getPledgesList())
+                .filteredOn(pledge -> pledge.getId().equals("b:unanswered"))
+                .map(pledge -> pledge.getRefusal().getCode())
+                .containsExactly(ErrorCode.ERROR_CODE_NOT_FOUND);
     }
 
     @Test
@@ -101,7 +106,7 @@ class AbandonmentEvidenceTest {
         assertThat(rounds).contains("a:abandoned,ABANDONED,", "a:applied,FINALIZED,");
         assertThat(pledges)
                 .containsPattern("b:held,.*,ACCEPTED,,ABANDONED,,")
-                .containsPattern("b:unanswered,.*,REFUSED,INVALID_STATE,ABANDONED,,")
+                .containsPattern("b:unanswered,.*,REFUSED,NOT_FOUND,ABANDONED,,")
                 .containsPattern("b:applied,.*,COMMITTED,10,");
     }
 

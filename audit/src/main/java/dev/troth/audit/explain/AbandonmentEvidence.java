@@ -57,14 +57,14 @@ final class AbandonmentEvidence {
             Offer offer = verified.message().getOffer();
             String pledgeId = Identifiers.join(participation.participantId(), offer.getName());
             if (verified.message().hasOffer() && !answeredIds.contains(pledgeId)) {
-                String reason = cause + ", before its answer arrived";
+                String reason = cause + ", before its answer arrived; the home may have counted the pledge";
                 explanation
                         .addPledgesBuilder()
                         .setId(pledgeId)
                         .setTerms(offer.getTerms())
-                        .setRefusal(ApiErrors.create(ErrorCode.ERROR_CODE_INVALID_STATE, reason))
+                        .setRefusal(ApiErrors.create(ErrorCode.ERROR_CODE_NOT_FOUND, reason))
                         .setDisposition(Disposition.DISPOSITION_ABANDONED)
-                        .setReason("refused: " + reason);
+                        .setReason(reason + ", but it got no effect");
             }
         }
     }

@@ -162,14 +162,15 @@ final class EffectEvidence {
 
     /** Completes the explanation of the committed pledge {@code number}, after the last event. */
     void explainEffect(int number) {
-        Finding finding = findings.getOrDefault(number, Finding.UNKNOWN);
+        DeclineCause homeCause = homeDeclines.get(number);
+        boolean isNeverActivated = deferred.get(number) && !activated.get(number) && homeCause != null;
+        Finding finding = findings.getOrDefault(number, isNeverActivated ? Finding.CANCELLED : Finding.UNKNOWN);
         if (finding == Finding.ISSUED
                 && possiblyWithheld.get(number)
                 && (declined.get(number) || lost.get(number) || !settled)) {
             finding = Finding.UNKNOWN;
         }
         PledgeExplanation.Builder pledge = getPledge.apply(number);
-        DeclineCause homeCause = homeDeclines.get(number);
         if (homeCause != null) {
             pledge.setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED).setDeclineCause(homeCause);
         }

@@ -183,11 +183,11 @@ record EventIndexer(Database database, String organizationId) {
                 id);
     }
 
-    /** A pledge that has a disposition keeps it: only a change of it was pending. */
+    /** A pledge that has a disposition keeps it: only a change of it was pending. The refusal is that of the API. */
     private void markAbandoned(String id) {
         database.execute("""
                 UPDATE pledges SET disposition = coalesce(nullif(disposition, ''), 'ABANDONED'),
-                  refusal = iif(status = 'PENDING', 'INVALID_STATE', refusal), status = iif(status = 'PENDING', 'REFUSED', status)
+                  refusal = iif(status = 'PENDING', 'NOT_FOUND', refusal), status = iif(status = 'PENDING', 'REFUSED', status)
                 WHERE pledge_id = ?""", id);
     }
 

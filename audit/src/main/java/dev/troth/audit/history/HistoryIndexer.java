@@ -75,7 +75,8 @@ public final class HistoryIndexer {
                             .setOrganizationId(organizationId)
                             .build(),
                     Hashes.ZERO,
-                    0);
+                    0,
+                    IndexedLog.FIRST_FORMAT_VERSION);
         }
         BackupManifest manifest = log.manifest();
         if (!manifest.getFederationId().equals(federation.getId())
@@ -109,9 +110,12 @@ public final class HistoryIndexer {
                 log.headerHash());
         var indexer = new EventIndexer(database, manifest.getOrganizationId());
         long timeMillis = log.timeMillis();
+        long formatVersion = log.formatVersion();
         for (long eventCount = 0; chain.getHeight() < lastHeight && eventCount < EVENTS_PER_TRANSACTION; ) {
             ArchivedBlock block = readBlock.apply(chain.getHeight() + 1);
-            timeMillis = chain.verifyNextBlock(block).getTimeMillis();
+            BlockHeader header = chain.verifyNextBlock(block);
+            timeMillis = header.getTimeMillis();
+            formatVersion = IndexedLog.getFormatVersion(header);
             List<Event> events = BlockEvents.fromArchive(block).list();
             events.forEach(indexer::applyEvent);
             for (String key : IndexedHeights.listKeys(block)) {
@@ -126,6 +130,7 @@ public final class HistoryIndexer {
                         .setHeight(chain.getHeight())
                         .build(),
                 chain.getHeaderHash(),
-                timeMillis);
+                timeMillis,
+                formatVersion);
     }
 }

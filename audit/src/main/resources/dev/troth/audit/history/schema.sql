@@ -1,5 +1,3 @@
-PRAGMA user_version = 1;
-
 -- One row: how far the index reaches.
 CREATE TABLE log (
   manifest BLOB NOT NULL,

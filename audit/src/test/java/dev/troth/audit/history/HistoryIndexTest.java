@@ -107,6 +107,19 @@ class HistoryIndexTest {
         }
     }
 
+    /** Release 0.4.0 opens and writes only format 1, and skips the events and messages that it does not know. */
+    @Test
+    void refusesAnIndexOfVersion5ThatAnEarlierReleaseHasWritten() throws Exception {
+        DeliveryHistory history = DeliveryHistory.run(Rules.VERSION_5, _ -> {});
+        updateIndex(history, history.a);
+        try (var database = new Database(getFile(), /* readOnly= */ false)) {
+            assertThat(database.queryLong("PRAGMA user_version")).isEqualTo(5);
+            database.executeScript("PRAGMA user_version = 1");
+        }
+
+        assertThatThrownBy(() -> updateIndex(history, history.a)).hasMessageContaining("the index is incomplete");
+    }
+
     @Test
     void callsNoShorterArchiveInvalid() throws Exception {
         HistoryIndexer.updateIndex(getFile(), VERSION_2.getFederation(), VERSION_2.a::readBlock, 9);
