@@ -34,6 +34,7 @@ and a round still expires only at `decide_by` or its window's end. A repeated re
 | Lower a later `decide_by` silently | The opener named that time, and would not learn that it is not in force |
 
 **Tests.** In `StandDownTest`, `expiresARoundThatParksUntilASilentPlantCouldNoLongerStandItDown`, `refusesADecideByThatPermitsADecisionTooLateForAStandDown` and `acceptsARepeatOfTermsThatGotTheDefaultDecideBy` fail without the fix.
+On real processes, with a start 55 s after the deadline and an owner paused for 25 s, the round finalized and missed its stand-down before, and expired afterwards. With a pause of 6 s it finalized and stood down.
 
 **Cost.** Such a round now expires where it would have finalized late, even if every plant would have acknowledged. With a start 10 minutes after the deadline and a timeout of 20 s, that takes an outage of over 9 minutes. With the shortest lead, it takes one of just over `grace`.
 A round that a block of version 4 opened keeps its terms, and so the fault.

@@ -25,7 +25,8 @@ If no call followed the decline, or an owner was not fresh at the call, the home
 
 A retired owner gets no probe, so it counts as one that owes an answer. This replaces the rule of the first row above.
 
-**Tests.** `UncalledStandbyAuditTest` and `UnreachableStandbyAuditTest` fail without it. Each also audits every prefix of its honest history.
+**Tests.** `UncalledStandbyAuditTest` and `UnreachableStandbyAuditTest` fail without it. Each also audits every prefix of its honest history, which the second fails if the audit permits only 10 s.
+On real processes, `cross-check` reported no violation in 449 rounds of the dispatch workload, about half of them while whole organizations were paused for 0.7 to 18 s.
 
 **Cost** (argued). The audit parses each message of at most 16 bytes, and keeps the unanswered probes. It no longer keeps the height of every block with a timer backlog.
 
