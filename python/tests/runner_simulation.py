@@ -42,7 +42,7 @@ class Simulation(Device):
                 self.commands[int(first)].append(arguments)
         self.trace, self.feed, self.pledges = [], [], {}
         self.second = self.skew = self.request_count = self.disruption_second = 0
-        self.failing_stop_count = 0
+        self.failing_stop_count = self.event_count_before_timers = 0
         self.rules_version = 5
         self.recovery_count = self.page_size = 0
         # The effects whose pledge was read after their last response. Any other acknowledgement is a renewal.
@@ -69,9 +69,11 @@ class Simulation(Device):
                     self.advance_second()  # The restart takes a second.
         return self
 
-    def advance_second(self):
+    def advance_second(self, has_reader_run=True):
         if self.schedule:
-            self.schedule.run_timers()
+            # Otherwise this would repeat a call that had the same state and time, and that invoked no callback.
+            if has_reader_run or len(self.trace) > self.event_count_before_timers:
+                self.schedule.run_timers()
             self.check_invariants()
             if self.schedule.find_final_failure():
                 self.schedule.close()
@@ -83,6 +85,7 @@ class Simulation(Device):
         if self.schedule and ("down" in self.flags or self.second >= DURATION_SECONDS):
             raise ProcessExit
         if self.schedule:
+            self.event_count_before_timers = len(self.trace)
             self.schedule.run_timers()
 
     def expire_acknowledgements(self):
@@ -198,7 +201,7 @@ class Simulation(Device):
         ):
             if self.second >= start_second + 30:
                 raise ApiError("UNAVAILABLE", "timeout", retryable=True)
-            self.advance_second()
+            self.advance_second(has_reader_run=self.second == start_second)
         if "token invalid" in self.flags:
             raise ApiError("UNAUTHENTICATED", "expired", retryable=False)
         result = execute()
