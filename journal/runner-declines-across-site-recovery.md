@@ -17,7 +17,7 @@
 - The file stores when a cursor first showed the recovery, which also works after a lost file. An ended effect that began before then stays unanswered. The recovered log does not assure it.
 
 **Wrong turns.** I first handled no entry before the first page. `replay-of-slow-pages` showed that this delays a start by that page. The refusal also discarded the decline of a device that had failed to start, which no replay restores
-once the window has ended. That entry now becomes `MISSED`.
+once the window has ended. I made that entry `MISSED`, which was not enough.
 
 **Tests.** The scenarios `site-recovery-during-decline`, with and without version 4, `site-recovery-loses-acknowledgement`, `site-recovery-before-first-page` and `site-recovery-after-failed-start`, in both languages.
 `SiteRecoveryTest.refusesTheFeedCursorsOfLostBlocks` covers the replica.
@@ -25,3 +25,19 @@ once the window has ended. That entry now becomes `MISSED`.
 On real replicas, Python runners declined three effects before the fix: a delivered one of a single runner, one of a pair, and one whose condition held again. They declined none after it.
 
 **Cost.** Argued: one linearizable read for each decline. An effect that the runner did miss around a recovery gets no decline. Format: one request field, and one line in the cursor file.
+
+## The fix lost the decline of a failed start
+
+A model that tested the fix let devices fail their three starts while the site was down. On real replicas, all six effects stayed acknowledged and assured, three in each language.
+
+| Case | Cause |
+| --- | --- |
+| The recovery falls in the window | The runner dropped the decline and tried the device again, which then started late, or had no time for three attempts |
+| It follows the window | `MISSED` does not count as a decline that remains to be sent, so `run` threw the device's exception first. The simulation missed that, because no time passed before the first page |
+| The runner is killed before the link returns | Only the blocked reader stored the decline. This bug preceded the fix |
+
+The simulation showed two more: a restart dropped that decline if the file had no cursor, and the `MISSED` entry declined a later effect that the recovered site issued under the same id.
+
+**Fix.** The device's decline of an effect that has begun survives a recovery and a missing cursor, and the timer stores it. An effect with other terms replaces it.
+
+**Tests.** The scenarios `site-recovery-after-failed-start-*`, `kill-after-failed-start*` and `site-recovery-replaces-failed-effect` each failed without it. The cost is one write of the cursor file for each failed start.

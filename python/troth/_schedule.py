@@ -49,7 +49,7 @@ class EffectSchedule:
         self._state.parse_text(self._stored_text, resource_id)
         for entry in list(self._state.entries.values()):
             # No cursor shows whether a site recovery has lost the cause of this decline. A cause that remains recurs.
-            if entry.phase is Phase.DECLINING and not self._state.cursor:
+            if entry.phase is Phase.DECLINING and not self._state.cursor and not self._has_device_failed(entry):
                 del self._state.entries[entry.id]
             # The file may be outdated, and the device may have run since. This run would not stop it before its end.
             if entry.phase is Phase.ACKNOWLEDGING and entry.end_millis <= host.get_wall_millis() + _FEED_TIMEOUT_MILLIS:
@@ -73,6 +73,7 @@ class EffectSchedule:
                 live_ids = {entry.id for entry in self._list_live_entries() if entry.phase is not Phase.ACKNOWLEDGING}
                 self._is_resumed = self.invoke_callback(self._device.on_resume, live_ids)
             warned_count = len(self._state.warned_ids)
+            has_new_decline = False
             for entry in self._list_live_entries():
                 if is_unreachable and not entry.is_warned:
                     entry.is_warned = True
@@ -80,8 +81,9 @@ class EffectSchedule:
                     self.invoke_callback(self._device.on_warning, self._create_warning(entry, is_unreachable=True))
                 if self._is_start_due(entry, monotonic_millis):
                     self._start_effect(entry, monotonic_millis)
+                    has_new_decline |= not entry.is_started and entry.start_attempt_count >= _MAX_START_ATTEMPTS
             # The reader may be blocked in a request, and no timer may wait for the disk.
-            if len(self._state.warned_ids) > warned_count:
+            if has_new_decline or len(self._state.warned_ids) > warned_count:
                 self._host.run_in_background(self._save_state_unless_closed)
             now_millis = self._host.get_wall_millis()
             delays = [
@@ -188,12 +190,10 @@ class EffectSchedule:
             for effect in active_effects
         }
         for entry in list(self._state.entries.values()):
-            window_end_millis = parse_millis(entry.effect["window"]["end"])
             if entry.is_live and entry.id in end_millis_by_id:
                 entry.end_millis = end_millis_by_id[entry.id]
-            elif entry.end_millis == NO_END_MILLIS and window_end_millis <= self._host.get_wall_millis():
-                # The device has refused the effect or failed to start it, which no recovery reverses.
-                self._state.entries[entry.id] = Entry(entry.effect, Phase.MISSED, window_end_millis, is_verified=True)
+            elif self._has_device_failed(entry):
+                entry.next_request_millis = 0
             elif entry.phase is not Phase.MISSED or entry.id in end_millis_by_id:
                 del self._state.entries[entry.id]
                 if entry.is_live:
@@ -202,10 +202,16 @@ class EffectSchedule:
         self._state.warnings.clear()
         self._state.unread_ids.clear()
 
+    def _has_device_failed(self, entry: Entry) -> bool:
+        """Returns whether the device has refused, or failed to start, an effect that has begun. No recovery reverses that."""
+        return entry.end_millis == NO_END_MILLIS and entry.start_millis <= self._host.get_wall_millis()
+
     def _add_entry(self, entry: Entry) -> None:
         """A round that is decided again after a site recovery can issue another effect with the same id."""
         stored = self._state.entries.setdefault(entry.id, entry)
-        if stored.is_live and _list_terms(stored) != _list_terms(entry):
+        # The decline for a notice has no terms.
+        has_terms = stored.phase is not Phase.DECLINING or stored.end_millis == NO_END_MILLIS
+        if has_terms and _list_terms(stored) != _list_terms(entry):
             self._state.entries[entry.id] = entry
             self._state.stop_ids.add(entry.id)
 

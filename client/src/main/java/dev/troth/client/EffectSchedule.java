@@ -77,7 +77,7 @@ final class EffectSchedule {
         if (state.cursor.isEmpty()) {
             // No cursor shows whether a site recovery has lost the cause of these declines. A cause that remains
             // recurs.
-            state.entries.values().removeIf(entry -> entry.phase == Phase.DECLINING);
+            state.entries.values().removeIf(entry -> entry.phase == Phase.DECLINING && !hasDeviceFailed(entry));
         }
         for (Entry entry : state.entries.values()) {
             // The file may be outdated, and the device may have run since. This run would not stop it before its end.
@@ -103,19 +103,20 @@ final class EffectSchedule {
                             .map(Entry::getId)
                             .collect(Collectors.toSet()));
         }
-        boolean hasNewWarning = false;
+        boolean hasUnsavedChange = false;
         for (Entry entry : listLiveEntries()) {
             if (isUnreachable && !entry.isWarned) {
                 entry.isWarned = true;
-                hasNewWarning |= state.warnedIds.add(entry.getId());
+                hasUnsavedChange |= state.warnedIds.add(entry.getId());
                 invokeCallback(device::onWarning, createWarning(entry, /* isUnreachable= */ true));
             }
             if (isStartDue(entry, monotonicMillis)) {
                 startEffect(entry, monotonicMillis);
+                hasUnsavedChange |= !entry.isStarted && entry.startAttemptCount >= MAX_START_ATTEMPTS;
             }
         }
         // The reader may be blocked in a request, and no timer may wait for the disk.
-        if (hasNewWarning) {
+        if (hasUnsavedChange) {
             host.runInBackground(this::saveStateUnlessClosed);
         }
         long nowMillis = host.getWallMillis();
@@ -254,14 +255,10 @@ final class EffectSchedule {
         }
         for (Entry entry : listEntries()) {
             Long endMillis = endMillisById.get(entry.getId());
-            long windowEndMillis = entry.effect.getWindow().getEndMillis();
             if (entry.isLive() && endMillis != null) {
                 entry.endMillis = endMillis;
-            } else if (entry.endMillis == NO_END_MILLIS && windowEndMillis <= host.getWallMillis()) {
-                // The device has refused the effect or failed to start it, which no recovery reverses.
-                var missedEntry = new Entry(entry.effect, Phase.MISSED, windowEndMillis, "");
-                missedEntry.isVerified = true;
-                state.entries.put(entry.getId(), missedEntry);
+            } else if (hasDeviceFailed(entry)) {
+                entry.nextRequestMillis = 0;
             } else if (entry.phase != Phase.MISSED || endMillis != null) {
                 state.entries.remove(entry.getId());
                 if (entry.isLive()) {
@@ -272,6 +269,11 @@ final class EffectSchedule {
         state.warnedIds.addAll(state.warnings.keySet());
         state.warnings.clear();
         state.unreadIds.clear();
+    }
+
+    /** Returns whether the device has refused, or failed to start, an effect that has begun. No recovery reverses that. */
+    private boolean hasDeviceFailed(Entry entry) {
+        return entry.endMillis == NO_END_MILLIS && entry.getStartMillis() <= host.getWallMillis();
     }
 
     /** Applies all of a page before any timer runs. Returns the warnings that replace the runner's own. */
@@ -352,7 +354,10 @@ final class EffectSchedule {
     private void addEffect(Effect effect, Phase phase) {
         var entry = new Entry(effect, phase, effect.getWindow().getEndMillis(), "");
         Entry stored = state.entries.putIfAbsent(effect.getId(), entry);
-        if (stored != null && stored.isLive() && !listTerms(stored.effect).equals(listTerms(effect))) {
+        // The decline for a notice has no terms.
+        if (stored != null
+                && (stored.phase != Phase.DECLINING || stored.endMillis == NO_END_MILLIS)
+                && !listTerms(stored.effect).equals(listTerms(effect))) {
             stopAndReplace(entry);
         }
     }
