@@ -20,3 +20,4 @@ and exited with 0, while the night's effect stayed in force. `resource put --ste
 
 `TimeOptions.resolveEffectiveWindow` refuses an ended window whose start has no date, and names the instants that it read. An ended window with a date is still accepted: it is unambiguous, and
 `--step` replaces all steps, so a script repeats the past ones. `refusesAnEndedWindowOnlyWithoutADate` tests it. The cost is that a past step of today needs its date.
+A model that tested this found that `23:30/00:30` was reported as ended too, with advice that did not help. The replica's error for an inverted window is shown again.

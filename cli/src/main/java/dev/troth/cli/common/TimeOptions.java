@@ -112,7 +112,9 @@ public final class TimeOptions {
      */
     public Window resolveEffectiveWindow(String option, String text) {
         Window window = resolveWindow(option, text);
-        if (window.getEndMillis() <= now.toEpochMilli()
+        // The replica refuses an END that is not after START, with an error that names that cause.
+        if (window.getStartMillis() < window.getEndMillis()
+                && window.getEndMillis() <= now.toEpochMilli()
                 && TIME_OF_DAY.matcher(text.substring(0, text.indexOf('/'))).matches()) {
             throw InputErrors.create(
                     "%s=%s is %s, which has ended; a time without a date is today, so give START's date"

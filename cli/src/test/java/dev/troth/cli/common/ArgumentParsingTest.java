@@ -105,7 +105,8 @@ class ArgumentParsingTest {
     void refusesAnEndedWindowOnlyWithoutADate() {
         assertThatThrownBy(() -> IN_PARIS.resolveEffectiveWindow("--step", "00:00/20m"))
                 .hasMessageContaining("--step=00:00/20m is 2027-03-21T23:00:00Z/2027-03-21T23:20:00Z, which has ended");
-        for (String text : new String[] {"00:00/1h", "2027-03-22T00:00/20m", "2027-03-21T23:00Z/20m", "+0s/1h"}) {
+        for (String text :
+                new String[] {"00:00/1h", "2027-03-22T00:00/20m", "2027-03-21T23:00Z/20m", "+0s/1h", "23:30/00:20"}) {
             assertThat(IN_PARIS.resolveEffectiveWindow("--step", text))
                     .isEqualTo(IN_PARIS.resolveWindow("--step", text));
         }
