@@ -90,7 +90,8 @@ record AbandonmentChecker(FederationModel federation, FeedChecker feeds, long se
                 continue;
             }
             Set<NoticeReason> notices = feeds.findNotices(memberId, own);
-            boolean hasEnded = own.isCancelled() || own.invalidatedHeight != 0;
+            boolean hasEnded =
+                    own.hasEndedBy(height) || (own.invalidatedHeight != 0 && own.invalidatedHeight <= height);
             boolean lacksTargetNotice =
                     missesTarget && notices != null && !notices.contains(NoticeReason.NOTICE_REASON_TARGET_LOST);
             if (!hasEnded && (!holding.get(pledge.number - 1) || lacksTargetNotice)) {
