@@ -20,7 +20,7 @@ The benchmark's checker found no violation in 334,356 pledges. The script failed
 | 58 violations of `check_durability` | Version 5 answers 404 for a pledge that a retired home may have counted. The check took every 404 for a pledge that does not exist | That answer ranks as the final disposition. The change is stricter too: a later `PENDING` is now a violation |
 | 2 violations of `check_warnings`, in one round | A plant was declined 2 s after the decision, while the owner of standby was cut off. The notice waited 5 s for that owner, and the manual says that no warning precedes the round's timeout | Before that timeout, a fault of an owner of standby allows the same 15 s as a fault of the home |
 
-In the last case the window was 36 s away when the notice came. A warning before the timeout would also list every effect whose acknowledgement is still in flight, so the product was left as it is.
+In the last case the window was 36 s away when the notice came. The home now [warns before the timeout](no-warning-while-an-early-notice-waits.md), and that allowance is removed.
 
 With these changes the affected checks pass on the same record, and catch their planted errors. The other 4 planted errors that an earlier run had missed need faults, and that run had none.
 Of 1,061 finalized dispatch rounds, 208 were half-executed, as the workload intends. Six lacked a warning for 2 s: 4 because the plant's own feed did not answer, and 2 during an outage, for up to 11 s.

@@ -58,14 +58,6 @@ def find_risk(log: RoundLog, pledge_id: str, time: float, cut_off_ids: set[str])
     return "the target" if get_total_kw(holding) < log.terms["target_kw"] else None
 
 
-def list_awaited_standby_owners(log: RoundLog, time: float) -> set[str]:
-    """A notice waits for the owners of standby, and no warning replaces it before the round's warning timeout."""
-    decided_time = log.states[0].time
-    if time >= decided_time + log.get_warning_timeout_seconds(decided_time):
-        return set()
-    return {get_organization_id(each) for each in log.get_state(time).standby}
-
-
 def check_warnings(history: DispatchHistory) -> Iterator[str]:
     """An agent whose effect or target is at risk, or whose home is cut off, reads a warning or a notice in time."""
     for log in (each for each in history.logs.values() if is_from_version_4(each.outcome)):
@@ -90,8 +82,7 @@ def check_warnings(history: DispatchHistory) -> Iterator[str]:
                 unwarned_pages = [*unwarned_pages, page] if risk else []
                 if (seconds := compute_served_seconds(unwarned_pages)) > DELIVERY_SECONDS:
                     first_time = unwarned_pages[0]["sent_at"]
-                    awaited_ids = {owner_id, log.home_id} | list_awaited_standby_owners(log, first_time)
-                    has_fault = history.list_faults(awaited_ids, first_time, page["sent_at"])
+                    has_fault = history.list_faults({owner_id, log.home_id}, first_time, page["sent_at"])
                     if not has_fault or seconds > DELIVERY_SECONDS + DETECTION_SECONDS:
                         yield f"{pledge_id} had no warning about {risk} for {seconds:.1f} s from {first_time:.3f}"
                         break
@@ -145,12 +136,16 @@ def compute_max_assured_kw(history: DispatchHistory, log: RoundLog, owner_id: st
 def check_dispatch_figures(history: DispatchHistory) -> Iterator[str]:
     """`assured_kw` and `remaining_kw` are exact in the home's log, and no view or warning overstates `assured_kw`."""
     for log in history.logs.values():
-        for event, _, after in log.list_steps("warning_sent"):
-            if event["warning_sent"].get("assured_kw", 0) != after.get_assured_kw():
-                yield f"{log.id} sent the Warning {event['warning_sent']}, expected assured_kw={after.get_assured_kw()}"
-        for event, _, after in log.list_steps("notice_sent"):
-            if event["notice_sent"].get("remaining_kw", 0) != (kw := get_total_kw(after.solve_without())):
-                yield f"{log.id} sent the Notice {event['notice_sent']}, expected remaining_kw={kw}"
+        remaining_kw = get_total_kw(log.states[0].members)
+        for event, _, after in log.steps:
+            if "notice_sent" in event:
+                remaining_kw = get_total_kw(after.solve_without())
+                if event["notice_sent"].get("remaining_kw", 0) != remaining_kw:
+                    yield f"{log.id} sent the Notice {event['notice_sent']}, expected remaining_kw={remaining_kw}"
+            elif "warning_sent" in event:
+                # A call raises the figure of a Warning only after its Notice.
+                if event["warning_sent"].get("assured_kw", 0) != (kw := min(after.get_assured_kw(), remaining_kw)):
+                    yield f"{log.id} sent the Warning {event['warning_sent']}, expected assured_kw={kw}"
         if log.outcome.get("assured_kw", kw := log.states[-1].get_assured_kw()) != kw:
             yield f"{log.id} ended with assured_kw={log.outcome['assured_kw']}, expected {kw}"
     views = [(each, each["organization"], each["response"]) for each in history.get_successes("read_round")]

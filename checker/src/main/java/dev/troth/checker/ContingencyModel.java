@@ -165,12 +165,13 @@ final class ContingencyModel {
                 && hasShortfall();
     }
 
-    /** Returns the definition of the next call, if no owner is silent or overdue. */
+    /** Returns the definition of the next call, if no owner is silent or overdue and no effect is unsupportive. */
     private Optional<StandbyOracle> createOracle() {
         ClosingModel closing = round.closing;
         if (closing == null
                 || !round.blockVersion.includesVersion5()
                 || !findSilentOwnerIds().isEmpty()
+                || round.pledges.stream().anyMatch(round::isUnsupportive)
                 || !findUnreachableOwnerIds().isEmpty()
                 || round.pledges.stream().anyMatch(pledge -> closing.isOverdue(pledge.organizationId))) {
             return Optional.empty();
@@ -385,13 +386,14 @@ final class ContingencyModel {
                 .forEach((ownerId, own) -> {
                     BitSet supported = round.getSolver()
                             .solveCalled(pledge -> expected.get(pledge.number - 1)
+                                    && !round.isUnsupportive(pledge)
                                     && (pledge.organizationId.equals(ownerId)
                                             || !(silentIds.contains(pledge.organizationId)
                                                     || isKnownOverdue.test(pledge))));
                     if (!own.stream().allMatch(pledge -> supported.get(pledge.number - 1))) {
                         violations.add(
                                 STANDBY,
-                                "round %s called a pledge of %s that rests on a silent owner",
+                                "round %s called a pledge of %s that rests on a silent owner or an unassured effect",
                                 round.id,
                                 ownerId);
                     }

@@ -235,8 +235,9 @@ final class OrganizationModel {
         } else if (event.hasStandDownReceived()) {
             StandDown order = event.getStandDownReceived();
             participation.standDown = order;
-            participation.standDownMillis = Math.max(
+            long dueMillis = Math.max(
                     block.getTimeMillis(), order.getAtMillis() == order.getOrderedAtMillis() ? 0 : order.getAtMillis());
+            participation.standDownMillis = Math.min(participation.standDownMillis, dueMillis);
             participation.updateWarningReasons(block.getHeight());
         } else if (event.hasClosingObserved()) {
             participation.closed = true;

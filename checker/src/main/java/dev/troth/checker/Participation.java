@@ -112,8 +112,11 @@ final class Participation {
         if (!warnings.isEmpty()) {
             long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();
             long assuredKw = Math.max(0, warning.getAssuredKw() - (countsCancelledEffect ? cancelledKw : 0));
+            long remainingKw = loggedRemainingKw == Long.MAX_VALUE && outcome != null
+                    ? outcome.getCommittedKw()
+                    : loggedRemainingKw;
             feedTotals.add(Warning.newBuilder()
-                    .setAssuredKw(Math.min(assuredKw, loggedRemainingKw))
+                    .setAssuredKw(Math.min(assuredKw, remainingKw))
                     .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
                     .build());
         }

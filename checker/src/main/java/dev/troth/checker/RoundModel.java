@@ -230,13 +230,14 @@ final class RoundModel {
         if (confirmations != null) {
             confirmations.apply(event, sender, timeMillis);
         }
-        if (closing != null && warnings != null) {
+        if (closing != null) {
             closing.apply(event, sender);
-            warnings.apply(event, timeMillis);
         }
-
         if (settlement != null) {
             settlement.apply(event, sender, timeMillis);
+        }
+        if (warnings != null) {
+            warnings.apply(event, timeMillis);
         }
     }
 
@@ -252,7 +253,16 @@ final class RoundModel {
         return settlement != null && settlement.isNoticeDue();
     }
 
-    /** Returns whether a deferred effect that rests on a retired owner must still wait, because it would not expire. */
+    /** Returns whether no condition may rest on {@code pledge}, because its acknowledgement expired or its owner is retired. */
+    boolean isUnsupportive(HomePledge pledge) {
+        return warnings != null
+                && blockVersion.includesVersion5()
+                && pledge.isCommitted()
+                && pledge.isLive()
+                && (warnings.hasExpiredAcknowledgement(pledge) || retiredIds.contains(pledge.organizationId));
+    }
+
+    /** Returns whether a deferred effect that rests on an unsupportive one must still wait, because it would not expire. */
     boolean withholdsEffectsOnRetiredOwners(long timeMillis) {
         return version.includesVersion4()
                 && blockVersion.includesVersion5()
@@ -263,7 +273,9 @@ final class RoundModel {
     boolean mayAwaitExpiry(long timeMillis) {
         return withholdsEffectsOnRetiredOwners(timeMillis)
                 && pledges.stream().anyMatch(pledge -> pledge.isLive() && pledge.deferred && !pledge.activated)
-                && pledges.stream().anyMatch(pledge -> pledge.isLive() && retiredIds.contains(pledge.organizationId));
+                && pledges.stream()
+                        .anyMatch(pledge -> isUnsupportive(pledge)
+                                || (pledge.isLive() && retiredIds.contains(pledge.organizationId)));
     }
 
     /** Call it after each block while {@link #hasDelayedNotice}. A backlog of timers may delay the round's evaluation. */

@@ -147,7 +147,8 @@ final class SupportChecker {
     }
 
     private Predicate<HomePledge> matchHolding(Predicate<HomePledge> filter) {
-        BitSet holding = solver.solveCalled(pledge -> pledge.isLive() && filter.test(pledge));
+        BitSet holding = solver.solveCalled(pledge ->
+                pledge.isLive() && filter.test(pledge) && (mayRestOnRetiredOwners || !round.isUnsupportive(pledge)));
         return pledge -> holding.get(pledge.number - 1);
     }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class WarningModel {
     private static final long MAX_TIMEOUT_MILLIS = 15_000;
     private static final long STARTED_WINDOW_TIMEOUT_MILLIS = 1_000;
+    private static final long NOTICE_WAIT_MILLIS = 1_000;
     private static final long MIN_UPDATE_DELAY_MILLIS = 100;
     private static final long OFFER_BYTES_PER_DELAY_MILLISECOND = 1_000;
 
@@ -68,6 +69,12 @@ final class WarningModel {
     private final BitSet expiredNumbers = new BitSet();
     private long changeMillis;
 
+    /** Since when a notice has been due, or {@link Long#MAX_VALUE}. */
+    private long noticeDueMillis = Long.MAX_VALUE;
+
+    /** What the receivers have as {@code remaining_kw}, or null if it was sent before rules version 5. */
+    private @Nullable Long announcedKw;
+
     /** What the warnings so far have said of each pledge number. The others count as assured. */
     private final Map<Integer, Status> statuses = new HashMap<>();
 
@@ -81,6 +88,12 @@ final class WarningModel {
         if (reported != null && event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED) {
             reported.acknowledged |= timeMillis < round.terms.getWindow().getEndMillis();
         }
+        if (round.blockVersion.includesVersion5() && (event.hasDecided() || event.hasNoticeSent())) {
+            announcedKw = event.hasDecided()
+                    ? event.getDecided().getSummary().getCommittedKw()
+                    : event.getNoticeSent().getRemainingKw();
+        }
+        noticeDueMillis = awaitsNotice() ? Math.min(noticeDueMillis, timeMillis) : Long.MAX_VALUE;
         switch (event.getKindCase()) {
             case WARNING_SENT -> applyWarning(event.getWarningSent(), timeMillis);
             case APPLIED,
@@ -176,7 +189,11 @@ final class WarningModel {
                     Json.print(warning),
                     Json.print(expected));
         }
-        if (timeMillis < getTimeoutMillis() || isKnown(warning)) {
+        // The wait of a notice can count from an earlier loss, but not from before the decision.
+        boolean mayPrecedeTimeout = awaitsNotice()
+                && round.outcome != null
+                && timeMillis >= round.outcome.getDecidedAtMillis() + NOTICE_WAIT_MILLIS;
+        if ((timeMillis < getTimeoutMillis() && !mayPrecedeTimeout) || isKnown(warning)) {
             violations.add(
                     WARNINGS, "round %s warned at %d, before its timeout or without a change", round.id, timeMillis);
         }
@@ -213,18 +230,26 @@ final class WarningModel {
         return hasValidAcknowledgement(pledge) && !unreachableIds.contains(pledge.organizationId);
     }
 
-    private boolean hasValidAcknowledgement(HomePledge pledge) {
-        return pledge.acknowledged && !expiredNumbers.get(pledge.number);
+    boolean hasExpiredAcknowledgement(HomePledge pledge) {
+        return expiredNumbers.get(pledge.number);
     }
 
-    /** Returns {@link Long#MAX_VALUE} unless the round is finalized. */
+    private boolean hasValidAcknowledgement(HomePledge pledge) {
+        return pledge.acknowledged && !hasExpiredAcknowledgement(pledge);
+    }
+
+    /** Returns from when the warnings must be accurate, which is {@link Long#MAX_VALUE} unless the round is finalized. */
     long getTimeoutMillis() {
         if (round.outcome == null || round.outcome.getStatus() != ROUND_STATUS_FINALIZED) {
             return Long.MAX_VALUE;
         }
         long leadMillis = round.terms.getWindow().getStartMillis() - round.outcome.getDecidedAtMillis();
-        return round.outcome.getDecidedAtMillis()
+        long timeoutMillis = round.outcome.getDecidedAtMillis()
                 + (leadMillis > 0 ? Math.min(MAX_TIMEOUT_MILLIS, leadMillis / 2) : STARTED_WINDOW_TIMEOUT_MILLIS);
+        if (!sentWarnings.isEmpty()) {
+            return Math.min(timeoutMillis, warningMillis);
+        }
+        return Math.min(timeoutMillis - NOTICE_WAIT_MILLIS, noticeDueMillis) + NOTICE_WAIT_MILLIS;
     }
 
     private Warning computeWarning() {
@@ -233,7 +258,14 @@ final class WarningModel {
         BitSet live = awaitsNotice()
                 ? solver.select(pledge -> pledge.isCommitted() && pledge.isLive())
                 : solver.solveCalled(HomePledge::isLive);
-        Warning.Builder warning = Warning.newBuilder().setAssuredKw(solver.sumCalledKw(assured));
+        long assuredKw = solver.sumCalledKw(assured);
+        if (awaitsNotice()) {
+            assuredKw = announcedKw != null
+                    ? Math.min(assuredKw, announcedKw)
+                    : solver.sumCalledKw(
+                            solver.solveCalled(pledge -> assured.get(pledge.number - 1) && !pledge.retained));
+        }
+        Warning.Builder warning = Warning.newBuilder().setAssuredKw(assuredKw);
         Set<String> silentIds = new TreeSet<>();
         Set<String> waitingIds = new TreeSet<>();
         round.pledges.stream()

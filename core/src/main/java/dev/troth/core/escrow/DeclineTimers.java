@@ -69,14 +69,21 @@ final class DeclineTimers {
     }
 
     /** Starts the timers for {@code message} from the round's home. Requires that its events are recorded. */
-    void addTimers(Participation round, StreamMessage message, long nowMillis) {
+    void addTimers(Participation round, StreamMessage message, BlockContext block) {
         if (round.getPledges().getAcceptedCount() == 0) {
             return;
         }
+        long nowMillis = block.timeMillis();
         long withinMillis = round.getTerms().getAcknowledgeWithinMillis();
         if (message.hasStandDown()) {
+            long dueMillis = Math.max(nowMillis, round.getStandDownMillis());
+            StoredTimers.Timer previous = standDowns.findTimer(round.getId());
+            if (previous != null && block.rules().has(Feature.CHECKED_DEADLINES)) {
+                // The agents stopped at the announced time, even if this order arrives after the window.
+                dueMillis = Math.min(dueMillis, previous.dueMillis());
+            }
             standDowns.removeTimer(round.getId());
-            standDowns.addTimer(new StoredTimers.Timer(Math.max(nowMillis, round.getStandDownMillis()), round.getId()));
+            standDowns.addTimer(new StoredTimers.Timer(dueMillis, round.getId()));
         } else if (withinMillis != 0 && message.getOutcome().getSummary().getStatus() == ROUND_STATUS_FINALIZED) {
             acknowledgements.addTimer(new StoredTimers.Timer(nowMillis + withinMillis, round.getId()));
         } else if (withinMillis != 0) {

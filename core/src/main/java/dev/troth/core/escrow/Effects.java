@@ -12,6 +12,7 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.NoticeIssued;
@@ -183,7 +184,7 @@ final class Effects {
     }
 
     /** Adds the events for a Notice, which names the {@code lost} pledges and which the round has not applied yet. */
-    void addLosses(List<OwnPledge> lost) {
+    void addLosses(List<OwnPledge> lost, Rules blockRules) {
         hasHomeNotice = true;
         BitSet lostIndexes = new BitSet();
         for (OwnPledge pledge : lost) {
@@ -196,7 +197,9 @@ final class Effects {
                 addNotice(pledge, NOTICE_REASON_CONDITION_LOST);
             }
         }
-        if (missesTarget(remainingKw) && !missesTarget(round.getRemainingKw())) {
+        // A call can have restored the target since the last Notice, so that its effects had no notice.
+        boolean mayFollowCall = round.getTerms().getStandbyKw() != 0 && blockRules.has(Feature.CALL_REMAINING_KW);
+        if (missesTarget(remainingKw) && (mayFollowCall || !missesTarget(round.getRemainingKw()))) {
             for (OwnPledge pledge : round.getPledges().listPledges()) {
                 if (pledge.isEffectIssued()
                         && !pledge.isDeclined()

@@ -227,13 +227,15 @@ final class EscrowRecorder {
         return ended;
     }
 
-    /** The home's own pledges get its Notice without crossing a link. */
+    /** The home's own pledges get its Notice without crossing a link, but that can wait for an owner of standby. */
     private boolean mayHaveLostDependents(Participation round, OwnPledge pledge) {
         return pledge.isDeclined()
                 && pledge.isCommitted()
                 && log.getRules().has(Feature.CHECKED_EFFECTS)
                 && round.getRules().has(Feature.ANNOUNCED_DECLINES)
-                && !round.getHomeId().equals(Identifiers.getOrganizationId(pledge.getResourceId()));
+                && (!round.getHomeId().equals(Identifiers.getOrganizationId(pledge.getResourceId()))
+                        || (round.getTerms().getStandbyKw() != 0
+                                && log.getRules().has(Feature.STANDBY_WAIT_WARNINGS)));
     }
 
     void recordLostDependents(Participation round) {

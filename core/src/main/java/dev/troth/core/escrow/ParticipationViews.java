@@ -117,22 +117,34 @@ public final class ParticipationViews {
                 capturePledges(resources, round, firstIndex, endIndex, Long.MAX_VALUE, PledgeState::wasAccepted);
         return (resourceFilter, maxTermsBytes) -> {
             // These are a subsequence of the listed pledges, so the same limit ends them no earlier.
-            Map<String, Pledge> issuedById = own.listPledges(resourceFilter, maxTermsBytes).pledges().stream()
-                    .filter(Pledge::getEffectIssued)
+            Map<String, Pledge> ownById = own.listPledges(resourceFilter, maxTermsBytes).pledges().stream()
                     .collect(Collectors.toMap(Pledge::getId, Function.identity()));
             PledgeRange.Page page = listed.listPledges(resourceFilter, maxTermsBytes);
             List<Pledge> completed = page.pledges().stream()
                     .map(pledge -> {
-                        Pledge issued = issuedById.get(pledge.getId());
-                        return issued == null
-                                ? pledge
-                                : pledge.toBuilder()
-                                        .setEffectIssued(true)
-                                        .setLate(issued.getLate())
-                                        .build();
+                        Pledge ownView = ownById.get(pledge.getId());
+                        return ownView == null ? pledge : addOwnFields(pledge, ownView);
                     })
                     .toList();
             return new PledgeRange.Page(completed, page.endIndex());
         };
+    }
+
+    /** The other fields are the home's, so they agree with the totals of its view, which lag the owner by a block. */
+    private static Pledge addOwnFields(Pledge listed, Pledge own) {
+        Pledge.Builder view = listed.toBuilder()
+                .setChangePending(own.getChangePending())
+                .setEffectIssued(own.getEffectIssued())
+                .setLate(own.getLate())
+                .setConditionLost(listed.getConditionLost() || own.getConditionLost())
+                .setInstance(own.getInstance())
+                .setAcknowledgementExpired(own.getAcknowledgementExpired());
+        if (listed.getEffectResponse() == own.getEffectResponse()) {
+            view.setDeclineReason(own.getDeclineReason());
+        }
+        if (listed.hasDeliveredKwh()) {
+            view.setDeliveredKwh(own.getDeliveredKwh()).setDeliveryVersion(own.getDeliveryVersion());
+        }
+        return (own.hasWithdrawalRefusal() ? view.setWithdrawalRefusal(own.getWithdrawalRefusal()) : view).build();
     }
 }

@@ -43,6 +43,11 @@ final class Assurance {
         expired.set(report.getNumber() - 1, report.getExpired());
     }
 
+    /** Returns the pledges whose acknowledgement has expired. Callers must not change the set. */
+    BitSet getExpired() {
+        return expired;
+    }
+
     void recordUnreachableOwners(BitSet owners) {
         unreachableOwners = owners;
     }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a finalized round knows about its standby pledges, its silent effects and its stand-down. Callers must not change a set. */
 final class Contingency {
+    static final long UNKNOWN_KW = -1;
+
     private final BitSet retained;
     private final BitSet callable;
     private final BitSet silent;
@@ -40,6 +42,7 @@ final class Contingency {
     private long callableKw;
     private long calledKw;
     private long lossMillis;
+    private long announcedKw;
 
     Contingency(ContingencyRow row) {
         retained = PledgeSets.decode(row.getRetained());
@@ -54,6 +57,7 @@ final class Contingency {
         callableKw = row.getCallableKw();
         calledKw = row.getCalledKw();
         lossMillis = row.getLossMillis();
+        announcedKw = row.hasAnnouncedKw() ? row.getAnnouncedKw() : UNKNOWN_KW;
     }
 
     /** Returns whether a round with {@code terms} has this state from {@code event} on. */
@@ -113,6 +117,13 @@ final class Contingency {
         if (callable.isEmpty() && round.getTerms().getAcknowledgeWithinMillis() == 0) {
             awaited.clear();
         }
+        if (blockRules.has(Feature.STANDBY_WAIT_WARNINGS) && !retained.isEmpty()) {
+            if (event.hasDecided()) {
+                announcedKw = event.getDecided().getSummary().getCommittedKw();
+            } else if (event.hasNoticeSent()) {
+                announcedKw = event.getNoticeSent().getRemainingKw();
+            }
+        }
         if (blockRules.has(Feature.STANDBY_SEARCH)) {
             trackLoss(event, timeMillis, !wasNoticeDue && round.getSettlement().isNoticeDue());
         }
@@ -121,6 +132,11 @@ final class Contingency {
     /** Returns 0 if no effect was lost or fell silent since the last notice. */
     long getLossMillis() {
         return lossMillis;
+    }
+
+    /** Returns the receivers' {@code remaining_kw}, or {@link #UNKNOWN_KW} if it precedes rules version 5. */
+    long getAnnouncedKw() {
+        return announcedKw;
     }
 
     /** Returns whether the round cannot settle yet. */
@@ -179,6 +195,9 @@ final class Contingency {
                 .setCallableKw(callableKw)
                 .setCalledKw(calledKw)
                 .setLossMillis(lossMillis);
+        if (announcedKw != UNKNOWN_KW) {
+            row.setAnnouncedKw(announcedKw);
+        }
         return (standDown == null ? row : row.setStandDown(standDown)).build();
     }
 

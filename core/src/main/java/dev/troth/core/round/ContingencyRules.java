@@ -26,8 +26,10 @@ import dev.troth.proto.StandbySearchEnded;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a finalized round reacts to lost and silent effects. The rules precede its notice, so a call can prevent one. */
@@ -337,11 +339,15 @@ final class ContingencyRules {
         StandbyOrder standby = solver.createStandbyOrder();
         BitSet silentOwners = findSilentOwners();
         BitSet unreported = unsupportiveOwners.isEmpty() ? new BitSet(0) : selectUnreported();
-        List<BitSet> silentOwnerPledges = PledgeSets.unite(silentOwners, unsupportiveOwners).stream()
+        BitSet unassured = PledgeSets.intersect(expected, selectUnassuredSupport());
+        Stream<BitSet> ownerPledges = PledgeSets.unite(silentOwners, unsupportiveOwners).stream()
                 .mapToObj(ownerIndex -> {
-                    BitSet own = pledges.selectByOwner(owner -> owner == ownerIndex);
+                    BitSet own = PledgeSets.subtract(pledges.selectByOwner(owner -> owner == ownerIndex), unassured);
                     return silentOwners.get(ownerIndex) ? own : PledgeSets.intersect(own, unreported);
-                })
+                });
+        // A set supports only the calls of its own members, and the unassured one has no callable member.
+        List<BitSet> silentOwnerPledges = Stream.concat(
+                        ownerPledges, unassured.isEmpty() ? Stream.empty() : Stream.of(unassured))
                 .toList();
         int[] order = sortCallable(standby, silentOwners, omittedOwners);
         SortedMap<Integer, Long> calledKw;
@@ -363,6 +369,15 @@ final class ContingencyRules {
         PledgeSets.forEachNumber(displaced, call::addDisplacedNumbers);
         calledKw.forEach((index, kw) -> call.addNumbers(index + 1).addCalledKw(kw));
         return call.build();
+    }
+
+    /** Returns the pledges that count toward the target, but on which no call may rest: their declines would not arrive. */
+    private BitSet selectUnassuredSupport() {
+        return PledgeSets.unite(
+                Objects.requireNonNull(round.findAssurance()).getExpired(),
+                home.blockRules().has(Feature.UNSUPPORTIVE_RETIRED_OWNERS)
+                        ? round.getPledges().selectByOwner(round::isOwnerRetired)
+                        : new BitSet(0));
     }
 
     /** Returns the owners that have a silent effect and have reported nothing. */

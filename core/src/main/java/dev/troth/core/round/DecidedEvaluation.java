@@ -101,22 +101,27 @@ final class DecidedEvaluation {
     }
 
     private BitSet findActivatable(BitSet supportingOwners) {
-        BitSet holding = getSelection()
-                .solve(PledgeSets.subtract(pledges.selectByOwner(supportingOwners::get), pledges.selectDeclined()));
+        BitSet unsupportive = hasWindowEnded()
+                ? pledges.selectDeclined()
+                : PledgeSets.unite(
+                        pledges.selectDeclined(),
+                        Objects.requireNonNull(round.findAssurance()).getExpired());
+        BitSet holding =
+                getSelection().solve(PledgeSets.subtract(pledges.selectByOwner(supportingOwners::get), unsupportive));
         return SettlementEvaluation.findActivatable(
                 round,
                 round.getRules(),
                 getSelection(),
                 holding,
+                unsupportive,
                 RoundTimers.isNearWindowEnd(round, round.getRules(), freshness.getTimeMillis()));
     }
 
     /** An Applied answers the Outcome as if that were a probe. Without one, an owner must be fresh since the decision. */
     private boolean isFresh(int ownerIndex) {
         if (round.isOwnerRetired(ownerIndex)) {
-            // It cannot report a decline. After the window, an activation only lets the effect expire and the round
-            // settle.
-            return !distrustsRetiredOwners || freshness.getTimeMillis() >= RoundTimers.getLatestWindowEndMillis(round);
+            // It cannot report a decline.
+            return !distrustsRetiredOwners || hasWindowEnded();
         }
         String ownerId = round.getAudience().getOrganizationId(ownerIndex);
         long decidedMillis = Objects.requireNonNull(round.getOutcome()).getDecidedAtMillis();
@@ -124,6 +129,11 @@ final class DecidedEvaluation {
                 ? freshness.getTimeMillis() - decidedMillis <= Freshness.TOLERANCE_MILLIS
                         || freshness.isFresh(ownerId, /* readyMillis= */ 0)
                 : freshness.isFresh(ownerId, decidedMillis);
+    }
+
+    /** After the window, an activation only lets the effect expire and the round settle. */
+    private boolean hasWindowEnded() {
+        return freshness.getTimeMillis() >= RoundTimers.getLatestWindowEndMillis(round);
     }
 
     private BitSet findCommittedOwners() {

@@ -78,7 +78,12 @@ final class SettlementEvaluation {
         BitSet declined = round.getRules().has(Feature.ANNOUNCED_DECLINES) ? pledges.selectDeclined() : new BitSet();
         boolean isNearWindowEnd = RoundTimers.isNearWindowEnd(round, blockRules, nowMillis);
         BitSet activated = findActivatable(
-                round, blockRules, selection, selection.solve(PledgeSets.subtract(fresh, declined)), isNearWindowEnd);
+                round,
+                blockRules,
+                selection,
+                selection.solve(PledgeSets.subtract(fresh, declined)),
+                pledges.selectDeclined(),
+                isNearWindowEnd);
         if (!activated.isEmpty()) {
             return LostActivations.appliesTo(round, blockRules)
                     ? LostActivations.decideActivation(round, peerRules, selection, fresh, activated, nowMillis)
@@ -91,24 +96,33 @@ final class SettlementEvaluation {
             return null;
         }
         BitSet holding = selection.solve(PledgeSets.subtract(answering, declined));
-        return findActivatable(round, blockRules, selection, holding, isNearWindowEnd)
+        return findActivatable(round, blockRules, selection, holding, pledges.selectDeclined(), isNearWindowEnd)
                         .isEmpty()
                 ? null
                 : ConfirmationRules.requestConfirmation(round, holding);
     }
 
-    /** As at the decision, an effect may rest on {@code holding} and on its own organization, which need not be fresh. */
+    /**
+     * As at the decision, an effect may rest on {@code holding} and on its own organization, which need not be fresh.
+     *
+     * @param unsupportive the pledges on which not even an effect of the same organization may rest
+     */
     static BitSet findActivatable(
-            RoundActor round, Rules blockRules, Selection selection, BitSet holding, boolean isNearWindowEnd) {
+            RoundActor round,
+            Rules blockRules,
+            Selection selection,
+            BitSet holding,
+            BitSet unsupportive,
+            boolean isNearWindowEnd) {
         BitSet activatable = selectActivatable(round, selection, holding, isNearWindowEnd);
         if (!blockRules.has(Feature.INDEPENDENT_ACTIVATION) || !round.getRules().has(Feature.FRESH_CONFIRMATION)) {
             return activatable;
         }
         AcceptedPledges pledges = round.getPledges();
-        BitSet undeclined = PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined());
+        BitSet supportive = PledgeSets.subtract(selection.getMembers(), unsupportive);
         pledges.findOwners(PledgeSets.subtract(round.getSettlement().getDeferred(), holding)).stream()
                 .forEach(ownerIndex -> {
-                    BitSet own = PledgeSets.intersect(undeclined, pledges.selectByOwner(owner -> owner == ownerIndex));
+                    BitSet own = PledgeSets.intersect(supportive, pledges.selectByOwner(owner -> owner == ownerIndex));
                     BitSet supported = selection.solve(PledgeSets.unite(holding, own));
                     if (PledgeSets.subtract(supported, holding)
                             .intersects(round.getSettlement().getDeferred())) {

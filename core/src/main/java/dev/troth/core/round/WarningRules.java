@@ -21,11 +21,14 @@ final class WarningRules {
     /** An update takes time in proportion to the round, so a larger round is updated less often. */
     private static final long PLEDGES_PER_DELAY_MILLISECOND = 100;
 
+    /** A notice that waits only for a round trip causes no warning while acknowledgements can be in flight. */
+    private static final long NOTICE_WAIT_MILLIS = 1_000;
+
     private WarningRules() {}
 
     /** Returns when to call {@link #decideWarning} after a change at {@code nowMillis}. Requires an outcome. */
-    static long getEvaluationMillis(RoundActor round, long nowMillis) {
-        long timeoutMillis = getTimeoutMillis(round);
+    static long getEvaluationMillis(RoundActor round, Rules blockRules, long nowMillis) {
+        long timeoutMillis = getTimeoutMillis(round, blockRules);
         return nowMillis <= timeoutMillis ? timeoutMillis : nowMillis + getUpdateDelayMillis(round);
     }
 
@@ -36,7 +39,7 @@ final class WarningRules {
     /** Returns null if the round's last warning, or the absence of one, is still accurate. */
     static @Nullable RoundEvent decideWarning(RoundActor round, Rules blockRules, long nowMillis) {
         Assurance assurance = round.findAssurance();
-        if (assurance == null || nowMillis < getTimeoutMillis(round)) {
+        if (assurance == null || nowMillis < getTimeoutMillis(round, blockRules)) {
             return null;
         }
         AcceptedPledges pledges = round.getPledges();
@@ -50,7 +53,11 @@ final class WarningRules {
         BitSet deferred = PledgeSets.intersect(live, round.getSettlement().getDeferred());
         BitSet unconfirmed = PledgeSets.subtract(live, PledgeSets.unite(confirmed, deferred));
 
-        Warning.Builder builder = Warning.newBuilder().setAssuredKw(selection.getTotalKw(assured));
+        Warning.Builder builder = Warning.newBuilder()
+                .setAssuredKw(
+                        standbyOwners.isEmpty()
+                                ? selection.getTotalKw(assured)
+                                : computeAnnouncedAssuredKw(round, selection, assured));
         BitSet unconfirmedOwners = findUnconfirmedOwners(round, unconfirmed, deferred);
         (unconfirmedOwners.isEmpty() ? standbyOwners : unconfirmedOwners)
                 .stream()
@@ -84,6 +91,14 @@ final class WarningRules {
                 : new BitSet(0);
     }
 
+    /** A receiver of rules version 4 rejects an {@code assured_kw} above the {@code remaining_kw} of its last Notice. */
+    private static long computeAnnouncedAssuredKw(RoundActor round, Selection selection, BitSet assured) {
+        Contingency contingency = Objects.requireNonNull(round.findContingency());
+        return contingency.getAnnouncedKw() == Contingency.UNKNOWN_KW
+                ? selection.getTotalKw(selection.solve(PledgeSets.subtract(assured, contingency.getRetained())))
+                : Math.min(selection.getTotalKw(assured), contingency.getAnnouncedKw());
+    }
+
     /** An unreachable owner warns its own agents, so it causes no Warning while the target and the others are assured. */
     private static boolean needsFirstWarning(
             RoundActor round, Assurance assurance, Warning warning, BitSet unconfirmed) {
@@ -94,9 +109,21 @@ final class WarningRules {
                                 .isEmpty());
     }
 
-    private static long getTimeoutMillis(RoundActor round) {
+    /** Returns from when the round may warn: its acknowledgement timeout, unless a notice waits or has caused a warning. */
+    static long getTimeoutMillis(RoundActor round, Rules blockRules) {
         OutcomeSummary outcome = Objects.requireNonNull(round.getOutcome());
-        return AcknowledgementTimeout.computeEndMillis(round.getTerms().getWindow(), outcome);
+        long decidedMillis = outcome.getDecidedAtMillis();
+        if (blockRules.has(Feature.STANDBY_WAIT_WARNINGS)
+                && Objects.requireNonNull(round.findAssurance()).findWarning() != null) {
+            return decidedMillis;
+        }
+        long timeoutMillis =
+                AcknowledgementTimeout.computeEndMillis(round.getTerms().getWindow(), outcome);
+        if (findAwaitedStandbyOwners(round, blockRules).isEmpty()) {
+            return timeoutMillis;
+        }
+        long lossMillis = Objects.requireNonNull(round.findContingency()).getLossMillis();
+        return Math.min(timeoutMillis, Math.max(decidedMillis, lossMillis) + NOTICE_WAIT_MILLIS);
     }
 
     /** An owner that has applied cannot acknowledge a deferred effect, so it is named only if no other owner is. */

@@ -50,8 +50,16 @@ public final class WarningScheduler {
         }
         if (assurance.mayWarn()
                 || !WarningRules.findAwaitedStandbyOwners(round, log.getRules()).isEmpty()) {
-            timers.addTimer(new StoredTimers.Timer(
-                    WarningRules.getEvaluationMillis(round, log.getTimeMillis()), round.getId()));
+            long dueMillis = WarningRules.getEvaluationMillis(round, log.getRules(), log.getTimeMillis());
+            StoredTimers.Timer previous = timers.findTimer(round.getId());
+            // The wait of a notice moves the timeout when it begins and when it ends.
+            if (previous != null
+                    && log.getRules().has(Feature.STANDBY_WAIT_WARNINGS)
+                    && (previous.dueMillis() > dueMillis
+                            || previous.dueMillis() < WarningRules.getTimeoutMillis(round, log.getRules()))) {
+                timers.removeTimer(round.getId());
+            }
+            timers.addTimer(new StoredTimers.Timer(dueMillis, round.getId()));
         } else {
             timers.removeTimer(round.getId());
         }

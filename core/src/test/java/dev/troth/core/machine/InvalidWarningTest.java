@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Warning;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,23 @@ class InvalidWarningTest extends ScriptedHome {
                         "unconfirmed_organizations has an invalid id, or more than 4096",
                         "number=2 is out of order or is not a pledge of the receiver");
         assertThat(east.warnings).isEmpty();
+    }
+
+    @Test
+    void acceptsAWarningThatCountsAnUnannouncedCallFromVersion5() {
+        announceRound(Rules.VERSION_4, createRoundTerms(100).setMaxKw(300).setStandbyKw(200));
+        acceptPledge("p", createFirm("east:plant", 100));
+        sendOutcome(createOutcome(DISPOSITION_COMMITTED));
+        sendWarning(createWarning().setAssuredKw(200));
+        east.rules = Rules.VERSION_5;
+        federation.storeCheckpoints();
+
+        sendWarning(createWarning().setAssuredKw(301));
+        sendWarning(createWarning().setAssuredKw(300).addAtRiskNumbers(1));
+
+        assertThat(east.listInvalidMessageReasons())
+                .containsExactly("assured_kw=200 is not from 0 to 100", "assured_kw=301 is not from 0 to 300");
+        assertThat(east.warnings).extracting(EffectWarning::getAssuredKw).containsExactly(100L);
     }
 
     @Test

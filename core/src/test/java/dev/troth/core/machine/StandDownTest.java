@@ -75,6 +75,20 @@ class StandDownTest extends ContingencyScenario {
     }
 
     @Test
+    void declinesAtAnOwnerThatGetsAnEarlierOrderOnlyAfterTheWindow() {
+        decideRound(createCappedTerms());
+        acknowledgeCommitted();
+        assertThat(endRound(WINDOW_START + 600_000).getMessage()).isEmpty();
+        federation.pause("west", WINDOW_START + HOUR + 1_000);
+
+        assertThat(endRound(WINDOW_START + 300_000).getMessage()).isEmpty();
+        federation.runUntil(WINDOW_START + HOUR + 2_000);
+
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_STAND_DOWN);
+        assertThat(getRound(ROUND).getAssuredKw()).isZero();
+    }
+
+    @Test
     void endsOnlyAFinalizedRoundAndOnlyEarlier() {
         openRound("home:open", createRoundTerms(1));
         assertThat(getRefusal(federation.execute("home", OPERATOR, createEnd("home:open", 0)))
