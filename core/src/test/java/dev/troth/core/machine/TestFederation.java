@@ -66,6 +66,9 @@ final class TestFederation {
     private final Map<String, Long> isolatedUntil = new HashMap<>();
     private final Map<String, Long> pausedUntil = new HashMap<>();
     private final Map<String, Long> extraDelaysMillis = new HashMap<>();
+    /** What each sender has sent to each other organization, after the corruption. */
+    private final Map<List<String>, List<ByteString>> messagesByLink = new HashMap<>();
+
     private UnaryOperator<List<ByteString>> corruption = UnaryOperator.identity();
     private final NavigableMap<Long, Runnable> scheduledActions = new TreeMap<>();
     private long nowMillis = START;
@@ -335,10 +338,14 @@ final class TestFederation {
                         List.of(id, batch.receiver()),
                         nowMillis + (hasJitter ? random.nextInt(25, 36) : 30) + extraMillis,
                         Math::max);
+                List<ByteString> messages = corruption.apply(batch.messages());
+                messagesByLink
+                        .computeIfAbsent(List.of(id, batch.receiver()), _ -> new ArrayList<>())
+                        .addAll(messages);
                 Delivery delivery = new Delivery(
                         id,
                         0,
-                        PackedBytes.copyOf(corruption.apply(batch.messages())),
+                        PackedBytes.copyOf(messages),
                         batch.acknowledgedCount(),
                         organization.rules.getVersion());
                 inFlight.add(new InFlight(arrivalMillis, batchCount++, batch.receiver(), delivery));
@@ -367,8 +374,13 @@ final class TestFederation {
 
     private Command createForward(String id, UnforwardedOutcome outcome) {
         MessageLocation location = outcome.location();
-        StreamMessage message =
-                getOrganization(location.getSender()).sent.get(id).get((int) location.getSequence());
+        int index = (int) location.getSequence();
+        StreamMessage message = location.getSender().equals(id)
+                ? getOrganization(id).sent.get(id).get(index)
+                : Protobufs.parseTrusted(
+                        StreamMessage.parser(),
+                        messagesByLink.get(List.of(location.getSender(), id)).get(index),
+                        "message");
         ByteString receipt = outcome.isForwarded()
                 ? message.getForwardedOutcome().getReceipt()
                 : TestReceipts.createReceipt(location.getSender(), id, message);

@@ -98,6 +98,7 @@ class RoundReadsTest {
     private static RoundView createView(String roundId) {
         return createStub(RoundView.class, (_, method, _) -> switch (method.getName()) {
             case "getVisitedPledgeCount" -> roundId.equals(LARGE_ROUND) ? 10_000 : 1;
+            case "isOutcomeForwarded" -> false;
             case "toProto" -> Round.newBuilder().setId(roundId).build();
             default -> null;
         });
