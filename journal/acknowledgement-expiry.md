@@ -56,7 +56,10 @@ A model that read `RetiredRowBudget` suspected it, and a test confirmed it. With
 
 **Cause.** The budget exempted an acknowledgement only while `acknowledge_within` ran. **Fix.** It also exempts one whose effect has a validity timer. Refusing it saved nothing, because the expiry reads the same rows and also writes them.
 
-`LargeRowTest.throttlesNoRenewalOfAnAcknowledgementThatCanExpire` fails without it. **Cost** (argued): renewals can read more than the budget's 64 MiB between two checkpoints, at most the pages of the effects that have a timer. They are still charged, so the token's other commands wait.
+`LargeRowTest.throttlesNoRenewalOfAnAcknowledgementThatCanExpire` fails without it. **Cost** (argued): renewals can read more than the budget's 64 MiB between two checkpoints, at most the pages of the effects that have a timer. They are charged up to the token's share, so its other commands wait.
+
+The first form of this fix charged them without a limit. A model that tested it found that one agent's renewals of over 64 MiB of pages then left no share for any other token, so the first acknowledgement of a small round got `OVERLOADED`.
+Repeated declines do the same in rules versions 3 and 4. Version 5 charges neither beyond the share. Both tests of `RetiredRowBudgetTest` fail without that. They lower the budget, because 70 MB of pages exhaust the heap of the test federation.
 
 ## Tests
 

@@ -13,6 +13,7 @@ package dev.troth.core.escrow;
  * @param maxBlockWork see {@link WorkBudget}
  * @param minCommonDeadlineRoundCount of the undecided rounds whose equal deadline is a common deadline
  * @param maxImmediateAppliedCount of the outcomes that one block answers before it postpones Applied
+ * @param maxRetiredRowBytes of the pages that {@link RetiredRowBudget} admits; a home reads about as many bytes of chunks
  */
 public record EscrowLimits(
         long maxResourceBytes,
@@ -23,9 +24,10 @@ public record EscrowLimits(
         int maxSharedPledgeCount,
         long maxBlockWork,
         int minCommonDeadlineRoundCount,
-        int maxImmediateAppliedCount) {
+        int maxImmediateAppliedCount,
+        long maxRetiredRowBytes) {
     public static final EscrowLimits DEFAULT =
-            new EscrowLimits(512L << 20, 1L << 30, 128L << 20, 20_000, 5_000, 100_000, 20_000, 256, 32);
+            new EscrowLimits(512L << 20, 1L << 30, 128L << 20, 20_000, 5_000, 100_000, 20_000, 256, 32, 64L << 20);
 
     public EscrowLimits withBurstThresholds(int commonDeadlineRoundCount, int immediateAppliedCount) {
         return new EscrowLimits(
@@ -37,6 +39,7 @@ public record EscrowLimits(
                 maxSharedPledgeCount,
                 maxBlockWork,
                 commonDeadlineRoundCount,
-                immediateAppliedCount);
+                immediateAppliedCount,
+                maxRetiredRowBytes);
     }
 }

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * each checkpoint starts a new budget, so replicas agree whenever they restarted.
  */
 final class RetiredRowBudget {
-    /** Of pages. A home also reads and writes about as many bytes of chunks. */
-    private static final long MAX_BYTES = 64 << 20;
     /** The {@code pageIndex} of the round's own row. */
     private static final int ROUND_ROW = -1;
 
@@ -42,6 +40,7 @@ final class RetiredRowBudget {
     private final PledgeIndexes indexes;
     private final DeclineTimers timers;
     private final ValidityTimers validityTimers;
+    private final long maxBytes;
     private final Set<Row> chargedRows = new HashSet<>();
     private final Map<String, Long> usedBytesByToken = new HashMap<>();
     private long usedBytes;
@@ -50,7 +49,9 @@ final class RetiredRowBudget {
             ActorTable<Participation> rounds,
             PledgeIndexes indexes,
             DeclineTimers timers,
-            ValidityTimers validityTimers) {
+            ValidityTimers validityTimers,
+            long maxBytes) {
+        this.maxBytes = maxBytes;
         this.timers = timers;
         this.validityTimers = validityTimers;
         this.rounds = rounds;
@@ -70,12 +71,17 @@ final class RetiredRowBudget {
         }
         List<Row> rows = listRows(command, roundId, storedNames);
         if (!chargedRows.containsAll(rows)
-                && usedBytesByToken.getOrDefault(caller.getTokenName(), 0L) >= MAX_BYTES - usedBytes
-                && !isUrgent(command, storedNames, rules)) {
-            return ApiErrors.create(
-                    ERROR_CODE_OVERLOADED,
-                    "commands on decided rounds with large conditions have used the caller's share of " + MAX_BYTES
-                            + " bytes until the next checkpoint; retry after a backoff");
+                && usedBytesByToken.getOrDefault(caller.getTokenName(), 0L) >= maxBytes - usedBytes) {
+            if (!isUrgent(command, storedNames, rules)) {
+                return ApiErrors.create(
+                        ERROR_CODE_OVERLOADED,
+                        "commands on decided rounds with large conditions have used the caller's share of " + maxBytes
+                                + " bytes until the next checkpoint; retry after a backoff");
+            }
+            // A charge beyond the token's share would take the share of every other token.
+            if (rules.has(Feature.UNTHROTTLED_ACKNOWLEDGEMENTS)) {
+                return null;
+            }
         }
         for (Row row : rows) {
             chargeRow(caller, row);

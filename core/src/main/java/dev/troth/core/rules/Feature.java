@@ -176,7 +176,10 @@ public enum Feature {
     LOSS_REPORTS(5),
     /** A member that has abandoned a round gets the home's certified outcome from any member that has it. */
     OUTCOME_FORWARDING(5),
-    /** The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} or {@code valid_for} is running. */
+    /**
+     * The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} or {@code valid_for} is running,
+     * and charges neither it nor a decline beyond the token's share.
+     */
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */
     SLOW_LINK_PROBES(5),

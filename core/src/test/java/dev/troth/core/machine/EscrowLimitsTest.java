@@ -43,7 +43,17 @@ class EscrowLimitsTest extends ResourceScenario {
     EscrowLimitsTest() {
         super(
                 Rules.NEWEST,
-                new EscrowLimits(20_000, 100_000, 64_000, MAX_WINDOW_COUNT, MAX_SHARED_WINDOW_COUNT, 40, 150, 256, 32));
+                new EscrowLimits(
+                        20_000,
+                        100_000,
+                        64_000,
+                        MAX_WINDOW_COUNT,
+                        MAX_SHARED_WINDOW_COUNT,
+                        40,
+                        150,
+                        256,
+                        32,
+                        64 << 20));
     }
 
     @BeforeEach
@@ -209,8 +219,8 @@ class EscrowLimitsTest extends ResourceScenario {
 
     @Test
     void appliesNoLimitUnderVersion1() {
-        TestFederation released =
-                new TestFederation(1, Rules.VERSION_1, new EscrowLimits(1, 1, 0, 0, 0, 0, 0, 256, 32), "east");
+        TestFederation released = new TestFederation(
+                1, Rules.VERSION_1, new EscrowLimits(1, 1, 0, 0, 0, 0, 0, 256, 32, 64 << 20), "east");
 
         released.execute("east", ADMIN, createPut(BATTERY, createTerms()));
         released.execute("east", OPERATOR, createOpen("east:round", createRoundTerms(1)));

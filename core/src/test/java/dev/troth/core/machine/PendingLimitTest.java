@@ -15,7 +15,9 @@ class PendingLimitTest extends Scenario {
     private static final long TEN_PLEDGES_BYTES = 2_400;
 
     PendingLimitTest() {
-        super(Rules.NEWEST, new EscrowLimits(1 << 20, 1 << 20, TEN_PLEDGES_BYTES, 100, 100, 100, 100, 256, 32));
+        super(
+                Rules.NEWEST,
+                new EscrowLimits(1 << 20, 1 << 20, TEN_PLEDGES_BYTES, 100, 100, 100, 100, 256, 32, 64 << 20));
     }
 
     @Test
