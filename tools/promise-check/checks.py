@@ -72,6 +72,12 @@ def get_progress(entry):
     return status_rank + 4 * ("disposition" in view or view.get("settled", False))
 
 
+def denies_acceptance(earlier: dict, later: dict) -> bool:
+    """Returns whether `later` reports that the home never answered the offer that `earlier` shows as accepted."""
+    is_unanswered = "may have counted the pledge" in later["response"].get("message", "")
+    return is_unanswered and earlier["response"].get("status") == "ACCEPTED"
+
+
 def check_durability(history):
     """Promise 2, and linearizable reads: what one replica has reported, every later response still shows."""
     entries = [
@@ -79,10 +85,9 @@ def check_durability(history):
     ]
     for key, group in group_by(entries, lambda each: (each["organization"], each.get("pledge", each["round"]))).items():
         for later in (each for each in group if not each.get("stale")):
-            earlier = max(
-                (each for each in group if each["received_at"] < later["sent_at"]), key=get_progress, default=later
-            )
-            if get_progress(earlier) > get_progress(later):
+            previous = [each for each in group if each["received_at"] < later["sent_at"]]
+            earlier = max(previous, key=get_progress, default=later)
+            if get_progress(earlier) > get_progress(later) or denies_acceptance(earlier, later):
                 yield (
                     f"{key}: {later['operation']} at {later['replica']} returned HTTP {later['status']} "
                     f"{later['response'].get('status')} at {later['received_at']:.3f}, after {earlier['operation']} at "
