@@ -37,3 +37,5 @@ The Spin model now has intents. It catches an intent that prevents every recall 
   A long chain has the same fault: of 40 rounds of alternating homes, only the 39th has a `decide_by`, of 1 s, and it expires while the others resolve in order. Under version 4, races break that chain into short ones, and 18 rounds finalize within 350 ms in place of 20 within 2.9 s.
 - A home that is paused within 200 ms of the deadline, for longer than a `decide_by` of 5 s. The versions differ in which grants it holds at that moment, and in which of its rounds it has decided. Of 2,000 instances with such values,
   a quarter of them with that pause, 3 had a round that only version 5 let expire, and 10 one that only version 4 did. `RandomExpiryTest` has no `decide_by` above 4 s, and omits the paused home's rounds.
+- A model that tested this fix found that the short limit need not belong to a contender. Any waiting claim of the resource omits the wait, even one for the next day's window, and so inverts two rounds that have no `decide_by`
+  (`IntentKnownIssueTest.finalizesALaterRoundBesideAShortDecideByInAnotherWindow`). No fix was built. Counting only overlapping claims would expire one that waits behind a round which overlaps both, so the rule needs the transitive overlaps.
