@@ -45,3 +45,8 @@ a needless handover, so the commit was undone.
 One part of that commit needs no measurement, and removes the last limit where only one follower's round trip changes. A queue on the leader's link
 delays every follower, so the leader now hands over only if each round trip exceeds its own baseline. It sends no more messages for that.
 `keepsLeadingForAPeersNarrowLinkIfTheNearFollowerStops` and `keepsLeadingForAPeersNarrowLinkIfTheNearFollowerBecomesDistant` fail without it.
+
+## The remaining handover is a limit
+
+It happens once, since a successor applies neither rule for a minute, and its 503 is retryable. A leader cannot tell its own narrow link from equal ones without the measurement
+above, and waiting for that aborted a round.

@@ -21,3 +21,5 @@ retransmission delays. That passed in the simulation, but only without jitter, a
 **Test.** `LossyLeaderKnownIssueTest.leaderThatLosesPacketsKeepsLeadingAndDelaysWrites` is an expected failure.
 
 A later [health measure](replica-health.md) replaced such a leader, but was not adopted.
+
+**A limit, not a hang.** Each wait is one retransmission timeout of TCP, no write fails, and the waits end with the losses. A handover would only lower a percentile of the latency.

@@ -18,6 +18,25 @@ The alternative, refusing pledges while an earlier offer is unacknowledged, lets
 
 **Cost** (argued, not measured). Three new fields, which 0.4.0 ignores and omits. A failover of over 4 s refuses new pledges as retryable, for about 0.3 s longer than it lasts. `organization retire` needs no `--force` for such a home.
 
-**Still open.** A leader that receives but certifies nothing, which `UnavailableHomeTest.holdsCapacityForAHomeWhoseLeaderCertifiesNothing` shows. Read, not run: a majority with empty disks, and a stream whose heartbeats arrive while all its slices are rejected. `TrothOutboxLag` reports those once a message waits.
-
 **Tests.** `UnavailableHomeTest.refusesNewPledgesWhileTheHomesRunningReplicasHaveNoLeader` and `PeerStatusTest.reportsAPeerThatReceivesNothingAsUnreachableUntilItReceivesAgain` failed without the fix. `ReceptionMonitorTest` has the cut-off follower.
+
+## Heartbeats without progress
+
+That fix left three cases, of which two had only been read. The simulation reproduced all three.
+
+| Case | Why it looked healthy | What is now timed |
+| --- | --- | --- |
+| The leader receives, but certifies nothing | Its routes work | It has received messages that are not certified, and its certified height is constant. It then lists every peer in `silent_peer_ids` |
+| Every slice of a stream is rejected | Each new subscription delivers a heartbeat before its slice | Rejections recur within 5 s, and the cursor is constant. Both organizations then report the other as unreachable |
+| Two of three replicas have empty disks, and the third is dead | They hear a majority, and take themselves for a new organization | Their heartbeats report fewer messages than the receiver has |
+
+Each ends with `UNREACHABLE` after 15 s (`ReceptionStallTimer`), and with the first progress it is over.
+
+**Why 15 s.** A pledge that reaches a home during a long block is logged behind it and counts, so the 3 s of a silent route would have refused good pledges. The leader logs 10 s of such blocks,
+and the home's replicas refuse their own agents after 5 s. Testing whether the leader can still log a slice does not work: with few pledges it can do so for minutes, while each holds its capacity.
+
+**Cost.** No new field. After a stall of 15 s a new pledge gets a retryable 503, where it would have waited and might have counted. The time starts with the first message of any peer, and pledges of those first 15 s still hold their capacity until the home answers.
+A group whose own round trip is 6 s can need that long for one block.
+
+**Tests.** `UnavailableHomeTest.refusesNewPledgesWhileTheHomesLeaderCertifiesNothing`, `refusesNewPledgesWhileAMajorityOfTheHomeHasEmptyDisks` and `FaultyPeerTest.reportsBothSidesAsUnreachableWhileEverySliceIsRejected`
+failed without the fix. `UnavailableHomeTest.forwardsAPledgeToAHomeThatHasExecutedOneBlockFor14Seconds` guards the long block. None of this ran on real processes.

@@ -35,3 +35,27 @@ and the timeout with which `GroupClock` bounds a hidden clock jump. None was kep
 
 `RoundTripIncreaseTest.repeatsElectionsAndFailsAWriteAfterASuddenIncrease` passes while the fault exists, and checks the recovery.
 `keepsTheLeaderAfterAGradualIncrease` reaches the same round trip in steps of 100 ms, with no election.
+
+## A round trip above 3.5 s was permanent
+
+A model that checked whether this outage always ends raised the step. The simulation adds its delay at both ends, so the "400 ms" above is a round trip of 800 ms plus jitter.
+
+| Round trip after the step | First confirmed write, before the fix | After it |
+| --- | --- | --- |
+| 0.4 s | 8 s | Not run again |
+| 1 s | 16 s | 16 s |
+| 2 s | 29 s | 30 s |
+| 4 s | None in 400 s, and no election | 79 s |
+| 6 s, 8 s | Not run | 152 s, 163 s |
+
+**Cause.** `OutboundLink` closes a connection after 3.5 s without a reply, plus four measured round trips. Only a reply gives a measurement, so every connection was closed just before its first. A restart at such a round trip has no measurement either.
+
+**Fix.** Until its first reply, a connection's timeout is longer by the duration of its handshake, which took at least one round trip. A connection that opens slowly and then fails at once is noticed that much later.
+
+The fix alone changed nothing in the simulation, whose connect timeout was fixed at 2 s. That now grows with the round trip, as the real one does.
+
+**Test.** `RoundTripIncreaseTest.servesWithOneLeaderAtARoundTripThatNoLinkHasMeasured`. Afterwards, 15 of 15 writes succeeded in one term at each of 1, 2, 4 and 6 s. From 4 s on, replicas report at times that they are not ready.
+
+## What remains is a limit
+
+The outage after a step ends by itself, in 15 to 25 of the new round trips. Until a slow reply arrives, a replica cannot tell the step from a dead leader, so a timeout that spared this election would delay every real failover.

@@ -2,15 +2,24 @@ package dev.troth.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterReplica;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.PortRange;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +52,60 @@ class TerminationTest {
                 cluster.stop();
             }
         }
+    }
+
+    /** The JVM's exit takes 300 ms, which {@link ExitBlockingAgent} extends without limit. */
+    @Test
+    void closesItsPortsBeforeTheJvmExits(@TempDir Path directory) throws IOException, InterruptedException {
+        try (PortRange ports = PortRange.reserve(6)) {
+            Cluster cluster = Cluster.create(
+                    directory.resolve("cluster"),
+                    new ClusterSpec(1, List.of(3), ports.getBasePort(), List.of("127.0.0.1"), Rules.NEWEST));
+            try {
+                new CommandRunner(cluster.getDirectory())
+                        .succeed(START + " --bootstrap --jvm-option=-javaagent:" + writeAgentJar(directory));
+                assertThat(countListeningPorts(ports)).isEqualTo(6);
+
+                cluster.getReplicas()
+                        .forEach(replica -> replica.findProcess().orElseThrow().destroy());
+
+                long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+                while (countListeningPorts(ports) > 0 && System.nanoTime() < deadlineNanos) {
+                    Thread.sleep(200);
+                }
+                assertThat(countListeningPorts(ports)).isZero();
+                for (ClusterReplica replica : cluster.getReplicas()) {
+                    assertThat(replica.getLogFile()).content().doesNotContain("ERROR");
+                }
+            } finally {
+                cluster.getReplicas().forEach(ClusterReplica::kill);
+            }
+        }
+    }
+
+    private static Path writeAgentJar(Path directory) throws IOException {
+        var manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().putValue("Premain-Class", ExitBlockingAgent.class.getName());
+        String entryName = ExitBlockingAgent.class.getName().replace('.', '/') + ".class";
+        Path jarFile = directory.resolve("agent.jar");
+        try (var jar = new JarOutputStream(Files.newOutputStream(jarFile), manifest)) {
+            jar.putNextEntry(new JarEntry(entryName));
+            Resources.copy(Resources.getResource(entryName), jar);
+        }
+        return jarFile;
+    }
+
+    private static int countListeningPorts(PortRange ports) throws IOException {
+        int listeningCount = 0;
+        for (int offset = 0; offset < 6; offset++) {
+            try (var _ = new Socket(InetAddress.getLoopbackAddress(), ports.getBasePort() + offset)) {
+                listeningCount++;
+            } catch (ConnectException _) {
+                // The port is closed.
+            }
+        }
+        return listeningCount;
     }
 
     /** Returns the log of the replica that led, or an empty string if none did. */

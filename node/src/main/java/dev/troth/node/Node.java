@@ -38,7 +38,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica as a process. SIGTERM only transfers leadership first: every stop is a crash, from which every start recovers. */
+/** One replica as a process. SIGTERM only transfers leadership and closes the sockets first: every stop is a crash, from which every start recovers. */
 public final class Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
@@ -47,7 +47,10 @@ public final class Node {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+    private static final Duration SOCKET_CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
     private static volatile Runnable drain = () -> {};
+    private static volatile Runnable closeApiServer = () -> {};
 
     private record LoadedReplica(Replica replica, TrothService service) {}
 
@@ -105,7 +108,7 @@ public final class Node {
                 () -> loaded.replica().getHistory().getKeyHistory(config.getOrganizationId()),
                 files::readSigningKeys));
         loaded.replica().start();
-        addDrainHook(loaded.replica());
+        addDrainHook(loaded.replica(), environment);
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
             loaded.replica().authorizeFirstStart();
@@ -142,7 +145,8 @@ public final class Node {
                         config.getReplicaId());
                 environment.monitorStorage(replica::isRevoked);
             }
-            try (ApiServer _ = serverStarter.get()) {
+            try (ApiServer server = serverStarter.get()) {
+                closeApiServer = server::close;
                 LOGGER.info(
                         "Started: release={} organization={} replica={} api={}",
                         Release.VERSION,
@@ -150,6 +154,7 @@ public final class Node {
                         config.getReplicaId(),
                         config.getApiListenAddress());
                 environment.monitorStorage(() -> !replica.isRevoked());
+                closeApiServer = () -> {};
             }
         }
     }
@@ -159,12 +164,24 @@ public final class Node {
         drain.run();
     }
 
-    private static void addDrainHook(Replica replica) {
-        // The timeout also holds if the replica's threads are stalled.
-        Supplier<CompletableFuture<Void>> result = Suppliers.memoize(
-                () -> replica.drain().completeOnTimeout(null, LeaderDrain.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    private static void addDrainHook(Replica replica, ProcessEnvironment environment) {
+        // The timeouts also hold if the replica's threads are stalled.
+        Supplier<CompletableFuture<Void>> result = Suppliers.memoize(() -> replica.drain()
+                .completeOnTimeout(null, LeaderDrain.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> closeSockets(environment)));
         drain = () -> result.get().join();
         Runtime.getRuntime().addShutdownHook(new Thread(drain, "drain"));
+    }
+
+    /**
+     * An exiting JVM stops its Java threads, and then waits 300 ms for those in native code. Clients and peers would wait as
+     * long on an open connection, and fail over at once from a closed one.
+     */
+    private static CompletableFuture<Void> closeSockets(ProcessEnvironment environment) {
+        return CompletableFuture.allOf(
+                        CompletableFuture.runAsync(environment::closeNetwork, Thread::startVirtualThread),
+                        CompletableFuture.runAsync(closeApiServer, Thread::startVirtualThread))
+                .completeOnTimeout(null, SOCKET_CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static Instant getBlockTime(Replica replica) {

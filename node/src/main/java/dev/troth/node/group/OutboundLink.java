@@ -124,11 +124,14 @@ final class OutboundLink {
         idleHeartbeatCount = used ? 0 : Math.min(idleHeartbeatCount + 1, MAX_IDLE_HEARTBEATS);
         used = false;
         if (attempt != null && openConnection != null) {
-            if (!isInUse() || ++attempt.unansweredHeartbeatCount > getMaxUnansweredCount()) {
+            if (!isInUse()
+                    || ++attempt.unansweredHeartbeatCount > getMaxUnansweredCount() + attempt.handshakeHeartbeatCount) {
                 close();
             } else {
                 attempt.sendHeartbeat();
             }
+        } else if (attempt != null) {
+            attempt.handshakeHeartbeatCount++;
         }
         connectIfNeeded();
     }
@@ -156,6 +159,8 @@ final class OutboundLink {
         private final Connection connection;
         private @Nullable Long remoteIncarnation;
         private int unansweredHeartbeatCount;
+        /** Extends the timeout until the first reply: the handshake took a round trip or more, and the meter may have no sample of that. */
+        private int handshakeHeartbeatCount;
 
         Attempt() {
             connection = connector.connect(address, this);
@@ -178,6 +183,7 @@ final class OutboundLink {
         public void onFrame(Connection source, ByteString frame) {
             executeIfCurrent(() -> {
                 unansweredHeartbeatCount = 0;
+                handshakeHeartbeatCount = 0;
                 LinkHeartbeat reply = GroupMessages.parseHeartbeat(source.getRemoteReplicaId(), frame);
                 if (reply == null) {
                     return;

@@ -52,6 +52,9 @@ final class ReceivedStream {
     /** A longer round trip may have waited in a queue in one direction, so it only bounds the clock skew. */
     private static final long MAX_SYMMETRIC_ROUND_TRIP_MILLIS = 200;
 
+    /** Several times the delay after which a rejected route is tried again. */
+    private static final long REJECTION_EXPIRY_MILLIS = 5_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
 
     private final StreamReceiver receiver;
@@ -59,6 +62,8 @@ final class ReceivedStream {
     private final String sender;
     private final Inbox inbox;
     private final RouteSelector routes;
+    private final ReceptionStallTimer deliveryStall = new ReceptionStallTimer();
+    private long rejectionAgeMillis = REJECTION_EXPIRY_MILLIS;
     private InboundStream cursor;
     private long roundTripMillis;
     /** The lesser of the last two measurements, which one pause does not raise. */
@@ -133,6 +138,8 @@ final class ReceivedStream {
         bytesPerSecond -= bytesPerSecond * elapsedMillis / 1_000;
         updateMembers();
         routes.onTick(elapsedMillis);
+        rejectionAgeMillis += elapsedMillis;
+        deliveryStall.onTick(elapsedMillis, cursor.getReceivedCount(), isRejectingBacklog() || isSenderBehind());
         sendMissedKeyHistory(elapsedMillis);
         refusalAgeMillis += elapsedMillis;
         if (refusalAgeMillis >= KEY_HISTORY_INTERVAL_MILLIS) {
@@ -181,12 +188,34 @@ final class ReceivedStream {
         return cursor.getReceivedCount() < certifiedCount ? null : report.build();
     }
 
+    boolean hasUncertifiedMessages() {
+        return cursor.getReceivedCount() > context.getInboxState().getReceivedCount(sender);
+    }
+
+    /** One faulty route beside an active one that has nothing to deliver is no failure of the stream. */
+    private boolean isRejectingBacklog() {
+        Subscription active = routes.getActive();
+        return rejectionAgeMillis < REJECTION_EXPIRY_MILLIS
+                && (active == null || !active.hasHeartbeat() || hasBacklog(active));
+    }
+
+    /** Replicas that have lost their disks hear each other, and so report that they are current. */
+    private boolean isSenderBehind() {
+        Subscription route = routes.getLastWorking();
+        return route != null && route.heartbeat.getSentCount() < cursor.getReceivedCount();
+    }
+
+    /** Heartbeats are of no use while all slices are rejected, or while the sender lacks messages that it has sent. */
+    Reachability getOneWayReachability() {
+        return deliveryStall.hasExpired() ? Reachability.REACHABILITY_UNREACHABLE : routes.getReachability();
+    }
+
     /** Also tests the opposite direction, because a sender that receives nothing answers no pledge. */
     Reachability getTwoWayReachability() {
         Subscription route = routes.getLastWorking();
         return route != null && route.heartbeat.getNotReceiving()
                 ? Reachability.REACHABILITY_UNREACHABLE
-                : routes.getReachability();
+                : getOneWayReachability();
     }
 
     /** Returns the status in the form of a {@code GroupReport}. */
@@ -286,6 +315,7 @@ final class ReceivedStream {
                 sender,
                 subscription.link.getOrganizationId(),
                 cause.getMessage());
+        rejectionAgeMillis = 0;
         routes.reject(subscription);
     }
 
@@ -339,6 +369,7 @@ final class ReceivedStream {
         }
         long previousCount = cursor.getReceivedCount();
         Slice slice = subscription.appendFragment(fragment);
+        routes.onFragmentReceived(subscription, fragment.getData().size());
         if (slice != null) {
             onSlice(subscription, slice);
         }

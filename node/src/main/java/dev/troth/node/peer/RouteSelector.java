@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * replicas, through this organization's other replicas (proxies) and, after a second, through relays. The first to report
  * a current replica becomes active, and those of the same or a worse {@link RouteKind} are cancelled. The old subscription
  * stays in that race, so a false suspicion costs only duplicate slices. Better kinds are probed until one works.
+ * A relay then stays as the {@link FallbackRelay}.
  *
  * <p>A slow route is not a failed one. Any received byte is progress, and only the active subscription fetches a backlog,
  * because the routes may share one narrow link. In case they do not, a congested stream tries a standby at growing intervals,
@@ -75,6 +76,7 @@ final class RouteSelector {
     private final Map<ReplicaLink, Integer> attemptCountsByRelay = new HashMap<>();
     private final CongestionEstimator congestion = new CongestionEstimator();
     private final StallDetector stalls = new StallDetector();
+    private final FallbackRelay fallback = new FallbackRelay();
     private @Nullable Subscription active;
     private @Nullable Subscription standby;
     private @Nullable Subscription lastWorking;
@@ -120,6 +122,10 @@ final class RouteSelector {
                 stream.sendRequest(subscription);
             }
         }
+        Subscription expired = fallback.pollExpiry(elapsedMillis);
+        if (expired != null) {
+            cancel(expired);
+        }
         unhealthyMillis = isHealthy() ? 0 : unhealthyMillis + elapsedMillis;
         if (!isHealthy()) {
             relayProbeDelayMillis = Math.min(relayProbeDelayMillis, PROBE_INTERVAL_MILLIS);
@@ -144,7 +150,10 @@ final class RouteSelector {
     }
 
     private boolean isRelayProbe(Subscription subscription) {
-        return subscription.relayed && !subscription.equals(active) && !isOnTrial(subscription);
+        return subscription.relayed
+                && !subscription.equals(active)
+                && !isOnTrial(subscription)
+                && !fallback.usesSubscription(subscription);
     }
 
     private boolean isOnTrial(Subscription subscription) {
@@ -171,6 +180,10 @@ final class RouteSelector {
         relayTrial = null;
         cancel(trial.getCandidate());
         stalls.doubleTimeouts();
+    }
+
+    void onFragmentReceived(Subscription subscription, int byteCount) {
+        fallback.onFragmentReceived(subscription, subscription.equals(active), byteCount);
     }
 
     /** Call it after a fragment of {@code subscription} has been processed. */
@@ -225,7 +238,7 @@ final class RouteSelector {
 
     /** Returns how many more bytes {@code subscription} may fetch in its present role. */
     long getAllowedBytes(Subscription subscription) {
-        if (subscription.equals(active) || subscription.equals(standby)) {
+        if (subscription.equals(active) || subscription.equals(standby) || fallback.usesSubscription(subscription)) {
             return Long.MAX_VALUE;
         }
         if (relayTrial != null && isOnTrial(subscription)) {
@@ -285,7 +298,7 @@ final class RouteSelector {
                 && !hasOverdueRelay()) {
             subscriptions.stream()
                     .filter(other -> !other.equals(subscription) && !other.equals(standby))
-                    .filter(other -> !other.isPreferredTo(subscription))
+                    .filter(other -> !other.isPreferredTo(subscription) && !fallback.usesSubscription(other))
                     .toList()
                     .forEach(this::cancel);
         }
@@ -321,6 +334,7 @@ final class RouteSelector {
                 stalls.recordFailure(active);
             }
         }
+        fallback.onRouteChanged(active, subscription);
         active = subscription;
         relayProbeCount = 0;
         relayTrial = null;

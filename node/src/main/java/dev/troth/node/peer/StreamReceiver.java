@@ -48,6 +48,7 @@ final class StreamReceiver {
     private final Consumer<GroupReport.Builder> statusListener;
     private final Consumer<Slice> onSliceQueued;
     private final SliceQueue slices;
+    private final ReceptionStallTimer certificationStall = new ReceptionStallTimer();
     private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
 
     /** Closed. Other streams may still name one of them as their relay. */
@@ -265,6 +266,7 @@ final class StreamReceiver {
         addStreams(context.getInboxState());
         closeRetiredStreams();
         streams.values().forEach(stream -> stream.onTick(TICK_MILLIS));
+        certificationStall.onTick(TICK_MILLIS, context.getHeight(), hasUncertifiedInput());
         congested =
                 streams.values().stream().anyMatch(stream -> stream.getRoutes().isCongested());
         long previousRate = receivedBytesPerSecond;
@@ -276,6 +278,10 @@ final class StreamReceiver {
             reportStatuses();
         }
         executor.schedule(Duration.ofMillis(TICK_MILLIS), this::onTick);
+    }
+
+    private boolean hasUncertifiedInput() {
+        return streams.values().stream().anyMatch(ReceivedStream::hasUncertifiedMessages);
     }
 
     private void addStreams(InboxState state) {
@@ -297,7 +303,7 @@ final class StreamReceiver {
 
     private List<Reachability> listReachability() {
         return streams.values().stream()
-                .flatMap(stream -> Stream.of(stream.getRoutes().getReachability(), stream.getTwoWayReachability()))
+                .flatMap(stream -> Stream.of(stream.getOneWayReachability(), stream.getTwoWayReachability()))
                 .toList();
     }
 
@@ -307,7 +313,8 @@ final class StreamReceiver {
         GroupReport.Builder report = GroupReport.newBuilder();
         streams.forEach((sender, stream) -> {
             report.addPeers(stream.createStatus().addAllConflicts(evidence.getConflicts(sender)));
-            if (stream.getRoutes().getReachability() == Reachability.REACHABILITY_UNREACHABLE) {
+            if (certificationStall.hasExpired()
+                    || stream.getOneWayReachability() == Reachability.REACHABILITY_UNREACHABLE) {
                 report.addSilentPeerIds(sender);
             }
         });

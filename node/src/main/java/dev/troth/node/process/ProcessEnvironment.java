@@ -261,6 +261,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
         }
     }
 
+    /** Closes the peer port and every connection to another replica. The other threads keep running. */
+    public void closeNetwork() {
+        network.close();
+    }
+
     /** Waits for running tasks and discards queued ones. Must not be called from one of this environment's threads. */
     @Override
     public void close() {

@@ -47,8 +47,9 @@ final class SimulatedSockets implements Network {
             handshakeNanos = 3 * network.drawLatencyNanos(process.getMachine(), target);
             simulation.scheduleNanos(handshakeNanos, () -> performHandshake(client, target));
         }
-        // A real connect timeout does not include the TLS handshake.
-        simulation.schedule(CONNECT_TIMEOUT.plusNanos(handshakeNanos), client::closeUnlessOpened);
+        // A real connect timeout does not include the TLS handshake, and grows with the round trip.
+        long timeoutNanos = Math.max(CONNECT_TIMEOUT.toNanos(), 2 * handshakeNanos / 3);
+        simulation.scheduleNanos(handshakeNanos + timeoutNanos, client::closeUnlessOpened);
         return client;
     }
 

@@ -57,6 +57,28 @@ class FaultyPeerTest {
     }
 
     @Test
+    void reportsBothSidesAsUnreachableWhileEverySliceIsRejected() {
+        federation.network.setFrameInterceptor(
+                (from, _, frame) -> List.of(from.getOrganizationId().equals(sender.id) ? alterSlice(frame) : frame));
+        federation.network.partition(third.listMachines(), sender.listMachines());
+        federation.network.partition(federation.groups.get(3).listMachines(), sender.listMachines());
+        sender.sendMessage(receiver);
+
+        federation.runForMillis(18_000);
+
+        assertThat(receiver.leader.streams.isReachable(sender.id)).isFalse();
+        assertThat(sender.leader.streams.isReachable(receiver.id)).isFalse();
+        assertThat(third.leader.streams.isReachable(receiver.id)).isTrue();
+
+        federation.network.setFrameInterceptor((_, _, frame) -> List.of(frame));
+        federation.awaitDeliveryMillis(sender, receiver);
+        federation.runForMillis(1_500);
+
+        assertThat(receiver.leader.streams.isReachable(sender.id)).isTrue();
+        assertThat(sender.leader.streams.isReachable(receiver.id)).isTrue();
+    }
+
+    @Test
     void replacesARelayThatForwardsHeartbeatsButWithholdsSlices() {
         federation.network.partition(sender.listMachines(), receiver.listMachines());
         sender.sendMessage(receiver);

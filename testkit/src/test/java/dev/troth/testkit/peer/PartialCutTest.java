@@ -6,7 +6,7 @@ import dev.troth.testkit.simulation.LinkImpairment;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,10 +45,39 @@ class PartialCutTest {
         assertThat(measureLastBurstMillis()).isLessThan(300);
     }
 
-    /** Passes while the fault exists: one small heartbeat makes the stream return to the direct path. */
     @Test
-    @Tag("known-issue")
-    void delaysEveryBurstIfTheDirectPathLosesOnlyLargeFrames() {
+    void deliversLaterBurstsThroughTheRelayIfTheDirectPathLosesOnlyLargeFrames() {
+        dropLargeFrames();
+        sender.sendBatch(receiver, 30, 3_000, true);
+        federation.awaitDeliveryMillis(sender, receiver);
+
+        for (int index = 0; index < 4; index++) {
+            federation.runForMillis(10_000);
+            sender.sendBatch(receiver, 30, 3_000, true);
+            assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(300);
+        }
+    }
+
+    @Test
+    void cancelsTheRelayOnceTheDirectPathHasDeliveredALargeFrame() {
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+        measureLastBurstMillis();
+        federation.network.heal();
+        measureLastBurstMillis();
+        var relayedCount = new AtomicInteger();
+        federation.network.setFrameInterceptor((from, _, frame) -> {
+            if (from.getOrganizationId().equals(relay.id) && frame.size() > MAX_PASSING_FRAME_BYTES) {
+                relayedCount.incrementAndGet();
+            }
+            return List.of(frame);
+        });
+
+        measureLastBurstMillis();
+
+        assertThat(relayedCount).hasValue(0);
+    }
+
+    private void dropLargeFrames() {
         LinkImpairment blackHole = (byteCount, _) ->
                 byteCount > MAX_PASSING_FRAME_BYTES ? Duration.ofHours(1).toNanos() : 0;
         for (SimulatedMachine from : sender.listMachines()) {
@@ -56,9 +85,6 @@ class PartialCutTest {
                 var _ = federation.network.impairLink(from, to, blackHole);
             }
         }
-
-        // Expected failure: it should take as long as with a complete cut.
-        assertThat(measureLastBurstMillis()).isGreaterThan(1_000);
     }
 
     /** Sends four bursts of 90 KB, 10 s apart, and returns the last one's delivery time. */

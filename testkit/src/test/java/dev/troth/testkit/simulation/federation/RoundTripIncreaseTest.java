@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Every round trip in a group of five increases to 400 ms. All durations are in simulated time. */
+/** The round trips in a group of five increase. Both ends add their delay, so 400 ms becomes 800 ms. All durations are in simulated time. */
 class RoundTripIncreaseTest extends TwoOrganizationScenario {
     private static final Duration LONG_ROUND_TRIP = ofMillis(400);
 
@@ -64,6 +64,26 @@ class RoundTripIncreaseTest extends TwoOrganizationScenario {
         assertThat(call(leader, putResource("during")).getId()).isEqualTo("org-1:during");
         simulation.runFor(ofSeconds(20));
         assertThat(leader.getStatus().getTerm()).isEqualTo(term);
+    }
+
+    /** Each end adds 2 s, so the first reply on a new connection takes longer than the link's least timeout. */
+    @Test
+    void servesWithOneLeaderAtARoundTripThatNoLinkHasMeasured() {
+        SimulatedReplica replica = home.getReplicas().getFirst();
+        simulation.runFor(SAMPLING_DURATION);
+        long height = replica.getStatus().getCertifiedHeight();
+
+        setRoundTrip(ofSeconds(2));
+
+        simulation.runUntil(
+                "a new leader's block is certified",
+                () -> replica.getStatus().getCertifiedHeight() > height,
+                Duration.ofMinutes(2));
+        long term = replica.getStatus().getTerm();
+        var put = send(replica, putResource("after"));
+        simulation.runUntil("the put ends", put::isDone, ofSeconds(60));
+        assertThat(put.join().getId()).isEqualTo("org-1:after");
+        assertThat(replica.getStatus().getTerm()).isEqualTo(term);
     }
 
     private void setRoundTrip(Duration roundTrip) {

@@ -18,10 +18,12 @@ import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a participant answers while a home certifies nothing, and after it has retired that home. */
 class UnavailableHomeTest extends TwoOrganizationScenario {
@@ -74,19 +76,56 @@ class UnavailableHomeTest extends TwoOrganizationScenario {
         assertThat(getHomeReachability()).isEqualTo(REACHABILITY_UNREACHABLE);
     }
 
-    /** Passes while the fault exists: a leader that receives the stream counts as answering it. */
     @Test
-    @Tag("known-issue")
-    void holdsCapacityForAHomeWhoseLeaderCertifiesNothing() {
-        openRound(Duration.ofMinutes(5));
-        simulation.runFor(Duration.ofSeconds(3));
-        home.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofMinutes(2)));
+    void refusesNewPledgesWhileTheHomesLeaderCertifiesNothing() {
+        stallHome();
         var _ = send(getReplica(0), submit("first"));
         simulation.runFor(Duration.ofSeconds(20));
 
-        // Expected failure: the home should be unreachable, and this pledge refused.
-        assertThat(getHomeReachability()).isEqualTo(Reachability.REACHABILITY_REACHABLE);
-        assertThat(call(getReplica(0), submit("held")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_PENDING);
+        assertThat(getHomeReachability()).isEqualTo(REACHABILITY_UNREACHABLE);
+        assertRefused(getReplica(0), submit("held"), ERROR_CODE_UNAVAILABLE);
+
+        simulation.runFor(Duration.ofSeconds(102));
+
+        assertThat(call(getReplica(0), submit("held")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @Test
+    void forwardsAPledgeToAHomeThatHasExecutedOneBlockFor14Seconds() {
+        stallHome();
+        var _ = send(getReplica(0), submit("first"));
+        simulation.runFor(Duration.ofSeconds(14));
+
+        assertThat(call(getReplica(0), submit("second")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_PENDING);
+
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(call(getReplica(0), submit("second")).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void refusesNewPledgesWhileAMajorityOfTheHomeHasEmptyDisks(int runningCount) {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        List<Runnable> restarts = home.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        for (int index = 0; index < 2; index++) {
+            home.getReplicas().get(index).getMachine().getStorage().erase();
+        }
+        restarts.subList(0, runningCount).forEach(Runnable::run);
+
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getHomeReachability()).isEqualTo(REACHABILITY_UNREACHABLE);
+        assertRefused(getReplica(0), submit("held"), ERROR_CODE_UNAVAILABLE);
+    }
+
+    private void stallHome() {
+        openRound(Duration.ofMinutes(5));
+        simulation.runFor(Duration.ofSeconds(3));
+        home.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofMinutes(2)));
     }
 
     @Test

@@ -1,0 +1,12 @@
+# A replica kept its connections open for 300 ms after SIGTERM
+
+**Found by** a model that measured failovers. After `SIGTERM` the slowest reply took 450 ms and 5 to 11 pledges were late, against 190 ms and none after `SIGKILL`. The simulation showed nothing.
+
+**Cause.** The handover was fast, but the exit was not. An exiting HotSpot stops all Java threads, and then waits 300 ms for threads in native code (`UserThreadWaitAttemptsAtExit`), such as Netty's in `epoll_wait`.
+The sockets stay open meanwhile, so the clients and peers of that replica waited as for a paused process. A follower had the same delay.
+
+**Fix.** After the handover, the shutdown hook closes the API server and the peer network, within 1 s. In an idle group, two replicas' connections closed 363 and 392 ms after the signal before the fix, and 22 ms after it with the fix.
+
+Setting the option to 0 was not tried. It would run the native libraries' exit handlers beside threads that are still in them. So a replica that halts after a failure still has the delay, which is below the heartbeat timeout.
+
+**Test.** `TerminationTest.closesItsPortsBeforeTheJvmExits` blocks the exit with an agent. Its first version only raised that option to 10 s, and passed without the fix: the wait also ends when the last native call returns, which took 1 s.
