@@ -202,5 +202,5 @@ Seeds beyond the first few hundred first ran with rules version 4 at commit 4861
 | 980, `production` | Version 4 was activated beside a member with an old release | The leader asked only the certified key set | [Fixed](rules-upgrade.md) |
 | 1883, `production` | A block was lost | A damaged record, a paused member and an erased disk | [Fixed](block-discarded-before-spare-copy.md) |
 | 3378, `varied` | Three of five Raft logs were corrupt | A scrub skipped a retired segment whose rename was not durable. By reading, a pass that ends just before that rename still missed it | [Fixed](scrub-races-log-retirement.md) |
-| 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. Why it could not skip was not examined | Open |
+| 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. The replica had caught up meanwhile, and so could not skip | [Fixed](state-transfer-pauses-execution.md) |
 | 9719, `varied` | No replica of one organization caught up | Not diagnosed. As in seed 1883, a damaged archive and an erased disk preceded it | Passes with the [fix of seed 1883](block-discarded-before-spare-copy.md) |

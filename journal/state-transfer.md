@@ -101,7 +101,7 @@ until the sum is verified, which writes each twice. A wrong copy is deleted and 
 Reading that code showed a wrong answer. A row that two sources agreed was absent was then looked up locally, and a scan preferred local rows. So the unverified copy of a third
 source, in a group of four or five, overruled both. A read now takes only the local rows that a later checkpoint has written (`readsNoRowOfTheUnverifiedCopy`).
 
-With no source left the receiver still exits: it has answered requests, so it cannot install another checkpoint.
+With no source left the receiver still exits: it has answered requests, so it cannot install another checkpoint. A source that only lost its state [returns](sources-lose-the-checkpoint.md).
 
 ## Costs and limits
 

@@ -37,7 +37,7 @@ public interface StateReader {
     /** Packs are numbered from 0, in the order in which this store received them. */
     byte[] readPack(long packNumber);
 
-    /** Announces reads of {@code keys}, none of which is packed, to a store that saves round trips by reading them together. */
+    /** Announces reads of {@code keys} to a store that saves round trips by reading them together. */
     default void prefetchRows(List<byte[]> keys) {}
 
     /** Returns the same function for the life of the stored data. */

@@ -63,6 +63,7 @@ public final class GroupMesh implements GroupLinks {
     private volatile Consumer<String> disconnectListener = _ -> {};
     private volatile Consumer<String> progressListener = _ -> {};
     private volatile ObjLongConsumer<String> staleRevocationListener = (_, _) -> {};
+    private volatile @Nullable TermSource terms;
     private volatile boolean hasReceivedHeartbeat;
     private volatile long startNanos;
     private boolean started;
@@ -95,6 +96,11 @@ public final class GroupMesh implements GroupLinks {
     /** Reports a certified key set. One of an earlier epoch only supplies the addresses of former members. */
     public void setKeySet(KeySet reported) {
         updateMemberDirectory(current -> current.addKeySet(reported));
+    }
+
+    /** Call it before {@link #start}. */
+    public void setTermSource(TermSource source) {
+        terms = source;
     }
 
     /** Adds what a stored member list knows. It is in force when this returns. */
@@ -135,6 +141,12 @@ public final class GroupMesh implements GroupLinks {
     public boolean isConnected(String targetId) {
         OutboundLink link = findTrustedLink(targetId);
         return link != null && link.prepareToSend();
+    }
+
+    /** Returns whether bytes are arriving from {@code senderId} that delay its later messages, as on a narrow link. */
+    public boolean hasInboundBacklog(String senderId) {
+        InboundProgress progress = inboundConnections.get(senderId);
+        return progress != null && progress.hasBacklog();
     }
 
     /** Returns the other replicas to which a link is open, in ascending order. */
@@ -275,13 +287,12 @@ public final class GroupMesh implements GroupLinks {
     }
 
     private ByteString createHeartbeat() {
-        return createFrame(
-                HEARTBEAT_CODE,
-                getMemberDirectory()
-                        .encode()
-                        .setIncarnation(incarnation)
-                        .build()
-                        .toByteString());
+        LinkHeartbeat.Builder heartbeat = getMemberDirectory().encode().setIncarnation(incarnation);
+        TermSource source = terms;
+        if (source != null) {
+            heartbeat.setTerm(source.getTerm());
+        }
+        return createFrame(HEARTBEAT_CODE, heartbeat.build().toByteString());
     }
 
     private void receiveHeartbeat(String senderId, @Nullable LinkHeartbeat heartbeat) {
@@ -292,7 +303,10 @@ public final class GroupMesh implements GroupLinks {
         if (heartbeat.getReceiving()) {
             progressListener.accept(senderId);
         }
-        if (!previous.equals(memberDirectory.updateAndGet(current -> current.merge(heartbeat)))) {
+        TermSource source = terms;
+        boolean mayBeAbandoned =
+                source != null && heartbeat.hasTerm() && source.mayHaveMissedSiteRecovery(heartbeat.getTerm());
+        if (!mayBeAbandoned && !previous.equals(memberDirectory.updateAndGet(current -> current.merge(heartbeat)))) {
             updateLinks();
         }
         hasReceivedHeartbeat = true;

@@ -11,6 +11,8 @@ final class InboundProgress {
     private volatile long bytesAtLastFrame;
     private volatile boolean heartbeatReceived;
 
+    private volatile boolean hasBacklog;
+
     // Confined to the mesh's executor.
     private long bytesAtLastPoll;
     private long pollCountWithoutHeartbeat;
@@ -38,7 +40,13 @@ final class InboundProgress {
         bytesAtLastPoll = receivedBytes;
         pollCountWithoutHeartbeat = heartbeatReceived ? 0 : pollCountWithoutHeartbeat + 1;
         heartbeatReceived = false;
-        return advanced
+        hasBacklog = advanced
                 && (receivedBytes > bytesAtLastFrame || pollCountWithoutHeartbeat > maxPollCountWithoutHeartbeat);
+        return hasBacklog;
+    }
+
+    /** Returns the last result of {@link #pollBacklog}. Thread-safe. */
+    boolean hasBacklog() {
+        return hasBacklog;
     }
 }

@@ -10,11 +10,15 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides whether this replica is current enough to serve streams. A follower that is cut off from its own group still
  * answers other organizations, and would look like an idle sender if it did not say so. It needs no leader, so an
  * election does not make receivers switch. Runs on the sending executor.
+ *
+ * <p>A replica that has not caught up since its start may hold blocks that a site recovery has abandoned. Its height means nothing to
+ * one that has caught up, and it leaves the streams to such a replica.
  */
 final class GroupMonitor {
     /** Counted in ticks, not time, so that a pause of this replica does not make the others look silent. */
@@ -31,10 +35,13 @@ final class GroupMonitor {
 
     private final PeerContext context;
     private final Map<String, Report> lastReports = new HashMap<>();
+    /** Kept apart, because a lost host that starts again reports under the id of a member. */
+    private final Map<String, Report> lastConfirmedReports = new HashMap<>();
     /** The greatest height that another member had reported, at each of the last ticks. */
     private final ArrayDeque<Long> groupHeights = new ArrayDeque<>();
 
-    private long groupHeight;
+    private HistoryStatus historyStatus = HistoryStatus.RESTORED;
+    private boolean hearsConfirmedMember;
     private long tickCount;
     private boolean current;
     /** The first tick that no {@link PeerSurvey} of this group affects. */
@@ -51,7 +58,6 @@ final class GroupMonitor {
 
     void onReport(String replicaId, GroupReport report) {
         recordReport(replicaId, report);
-        groupHeight = Math.max(groupHeight, report.getCertifiedHeight());
         if (report.getSurveyingPeers()) {
             onSurveying();
         }
@@ -62,25 +68,25 @@ final class GroupMonitor {
         surveyEndTick = tickCount + SURVEY_EXPIRY_TICKS;
     }
 
-    void onTick(GroupReportOrBuilder ownReport) {
+    void onTick(GroupReportOrBuilder ownReport, HistoryStatus ownStatus) {
         tickCount++;
-        groupHeights.addLast(groupHeight);
+        historyStatus = ownStatus;
+        groupHeights.addLast(getGroupHeight());
         long requiredHeight =
                 groupHeights.size() > MAX_LAG_TICKS ? groupHeights.removeFirst() : groupHeights.getFirst();
         KeySet keySet = context.getKeySet();
         recordReport(context.getReplicaId(), ownReport);
         memberStatuses =
                 keySet.getMembersList().stream().map(this::describeMember).toList();
-        maxReportedHeight = lastReports.values().stream()
-                .filter(report -> tickCount - report.tick() <= MAX_REPORT_AGE_TICKS)
-                .mapToLong(report -> report.status().getCertifiedHeight())
-                .max()
-                .orElse(0);
+        maxReportedHeight = Math.max(getGroupHeight(), ownReport.getCertifiedHeight());
+        hearsConfirmedMember =
+                streamRecentReports(lastConfirmedReports).findAny().isPresent();
         long heardCount =
                 memberStatuses.stream().filter(MemberStatus::getReporting).count();
         current = heardCount >= KeySets.getQuorum(keySet)
                 && context.getHeight() >= requiredHeight
-                && tickCount >= surveyEndTick;
+                && tickCount >= surveyEndTick
+                && (historyStatus == HistoryStatus.CONFIRMED || !hearsConfirmedMember);
         currentTickCount = current ? currentTickCount + 1 : 0;
     }
 
@@ -93,7 +99,16 @@ final class GroupMonitor {
      * because the reports that it compares with precede that outage.
      */
     boolean isCaughtUp() {
-        return current && (currentTickCount > MAX_LAG_TICKS || context.getHeight() >= groupHeight);
+        return current && (currentTickCount > MAX_LAG_TICKS || context.getHeight() >= getGroupHeight());
+    }
+
+    /** Without a member that has caught up, a replica that has kept its disk still delivers what it has certified. */
+    boolean maySendMessages() {
+        return switch (historyStatus) {
+            case RESTORED -> false;
+            case UNCONFIRMED -> !hearsConfirmedMember;
+            case CONFIRMED -> true;
+        };
     }
 
     /** Returns the members as of the last tick. Thread-safe. */
@@ -101,9 +116,24 @@ final class GroupMonitor {
         return memberStatuses;
     }
 
-    /** Returns the greatest certified height in the replicas' recent reports. Thread-safe. */
+    /** Returns the greatest certified height in the recent reports that count for this replica, and in its own. Thread-safe. */
     long getMaxReportedHeight() {
         return maxReportedHeight;
+    }
+
+    private long getGroupHeight() {
+        return streamRecentReports(historyStatus == HistoryStatus.CONFIRMED ? lastConfirmedReports : lastReports)
+                .mapToLong(report -> report.status().getCertifiedHeight())
+                .max()
+                .orElse(0);
+    }
+
+    /** Omits this replica's own report. */
+    private Stream<Report> streamRecentReports(Map<String, Report> reports) {
+        return reports.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(context.getReplicaId()))
+                .map(Map.Entry::getValue)
+                .filter(report -> tickCount - report.tick() <= MAX_REPORT_AGE_TICKS);
     }
 
     private void recordReport(String replicaId, GroupReportOrBuilder report) {
@@ -118,7 +148,11 @@ final class GroupMonitor {
         if (report.hasHeapBytes()) {
             status.setHeapBytes(report.getHeapBytes());
         }
-        lastReports.put(replicaId, new Report(tickCount, status.build()));
+        var received = new Report(tickCount, status.build());
+        lastReports.put(replicaId, received);
+        if (!report.getUnconfirmed()) {
+            lastConfirmedReports.put(replicaId, received);
+        }
     }
 
     private MemberStatus describeMember(Member member) {

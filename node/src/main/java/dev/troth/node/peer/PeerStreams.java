@@ -84,6 +84,7 @@ public final class PeerStreams implements Projection {
 
     private volatile long memoryDemandBytes;
     private volatile boolean hasCompleteCopy;
+    private volatile Supplier<HistoryStatus> historyStatus = () -> HistoryStatus.CONFIRMED;
     private int sparePeerIndex;
     private long tickCount;
 
@@ -116,7 +117,8 @@ public final class PeerStreams implements Projection {
         var confirmations = new RotationConfirmations(context, history, evidenceDisk, diskExecutor);
         suspensions = new StreamSuspensions(evidence, confirmations, context.getRetirements());
         statuses = new PeerStatusTable(context, evidence, suspensions);
-        rollbackDetector = new RollbackDetector(context, history, evidence, confirmations, suspensions, diskExecutor);
+        rollbackDetector = new RollbackDetector(
+                context, history, evidence, confirmations, suspensions, () -> historyStatus.get(), diskExecutor);
         reporter = new ReceptionReporter(receiveExecutor, receiver::get);
         server = new StreamServer(
                 context,
@@ -135,6 +137,11 @@ public final class PeerStreams implements Projection {
     /** Call it before {@link #start}. */
     public void setContacts(List<PeerContact> contacts) {
         context.getDirectory().setContacts(contacts);
+    }
+
+    /** Call it before {@link #start}. Any thread may call {@code status}. */
+    public void setHistoryStatus(Supplier<HistoryStatus> status) {
+        historyStatus = status;
     }
 
     /** Call it before the first {@link #onCertified}. */
@@ -398,7 +405,7 @@ public final class PeerStreams implements Projection {
             group.onSurveying();
         }
         broadcastReport(report);
-        group.onTick(report);
+        group.onTick(report, historyStatus.get());
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
@@ -451,6 +458,7 @@ public final class PeerStreams implements Projection {
                 .setMemoryDemandBytes(memoryDemandBytes)
                 .setArchivedHeight(history.getDurableHeight())
                 .setLeaderless(!context.getReception().confirmsLeader())
+                .setUnconfirmed(historyStatus.get() != HistoryStatus.CONFIRMED)
                 .setIncomplete(!hasCompleteCopy);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }

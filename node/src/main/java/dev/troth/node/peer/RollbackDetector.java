@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,9 @@ final class RollbackDetector {
     private static final String SEVERAL_PEERS_SUFFIX =
             " hold certificates of retired keys that contradict this replica's log";
 
+    /** Ends the description of evidence that a replica found before it had caught up. It is stored too. */
+    private static final String UNCONFIRMED_HISTORY_SUFFIX = ", which its group has not confirmed since its start";
+
     /** Within this time, a peer that accepts a rotation has said so to one replica, and that one has told the others. */
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
 
@@ -55,6 +59,7 @@ final class RollbackDetector {
     private final EvidenceStore evidence;
     private final RotationConfirmations confirmations;
     private final StreamSuspensions suspensions;
+    private final Supplier<HistoryStatus> historyStatus;
     private final Executor diskExecutor;
     /** When each peer first disputed an epoch whose end it had not confirmed. Confined to the disk executor. */
     private final Map<DisputedEpoch, Long> firstDisputeNanos = new HashMap<>();
@@ -72,7 +77,9 @@ final class RollbackDetector {
             EvidenceStore evidence,
             RotationConfirmations confirmations,
             StreamSuspensions suspensions,
+            Supplier<HistoryStatus> historyStatus,
             Executor diskExecutor) {
+        this.historyStatus = historyStatus;
         this.context = context;
         this.history = history;
         this.evidence = evidence;
@@ -228,7 +235,8 @@ final class RollbackDetector {
         // A relay that holds the retired keys could have inserted the certificate.
         boolean isDirect = remoteId.equals(peerId);
         if (Certificates.hasSignerIn(certificate, state.getKeySet())) {
-            storeAndHalt(peerId, conflict.setDescription(description).build());
+            String suffix = historyStatus.get() == HistoryStatus.CONFIRMED ? "" : UNCONFIRMED_HISTORY_SUFFIX;
+            storeAndHalt(peerId, conflict.setDescription(description + suffix).build());
         } else if (!isDirect || !isConfirmationOverdue(peerId, header.getKeyEpoch())) {
             evidence.add(
                     peerId,
@@ -277,8 +285,11 @@ final class RollbackDetector {
     }
 
     private void haltReplica(ConflictEvidence cause) {
-        context.getEnvironment()
-                .halt(new InvariantViolation(cause.getDescription()
-                        + ": the organization lost certified blocks; restore a data directory that has them"));
+        String advice = cause.getDescription().endsWith(UNCONFIRMED_HISTORY_SUFFIX)
+                ? ": this replica's archive and that peer have different blocks. If the other replicas serve, move this data"
+                        + " directory away, and start with an empty one. If they halt too, restore a data directory that has the"
+                        + " lost certified blocks"
+                : ": the organization lost certified blocks; restore a data directory that has them";
+        context.getEnvironment().halt(new InvariantViolation(cause.getDescription() + advice));
     }
 }

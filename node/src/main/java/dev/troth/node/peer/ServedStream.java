@@ -122,7 +122,9 @@ final class ServedStream implements StreamSession {
 
     /** Returns true if a slice is ready now. Otherwise a later event calls {@link #sendSlices} again. */
     private boolean prepareSlice() {
-        if (readingArchive || nextSequence >= Math.min(server.getSentCount(receiver), grantedEndSequence)) {
+        if (readingArchive
+                || !server.maySendMessages()
+                || nextSequence >= Math.min(server.getSentCount(receiver), grantedEndSequence)) {
             return false;
         }
         if (nextSequence >= Math.max(dueEndSequence, server.getUrgentEndSequence(receiver))

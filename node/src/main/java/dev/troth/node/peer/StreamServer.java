@@ -122,6 +122,10 @@ final class StreamServer {
         return group.isCurrent();
     }
 
+    boolean maySendMessages() {
+        return group.maySendMessages();
+    }
+
     long getSentCount(String receiver) {
         return state == null ? 0 : state.getSentCount(receiver);
     }

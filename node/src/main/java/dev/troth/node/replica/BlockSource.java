@@ -23,7 +23,7 @@ final class BlockSource {
     private final ReplicatedLog log;
     private final BlockTransferClient transfers;
     private final NavigableMap<Long, ArchivedBlock> fetchedBlocks = new TreeMap<>();
-    private long nextHeight;
+    private volatile long nextHeight;
     private volatile long committedHeight;
     private boolean keyHistoryLoaded;
 
@@ -38,12 +38,14 @@ final class BlockSource {
         this.nextHeight = history.getCertifiedHeight() + 1;
     }
 
+    /** Any thread may call this, but only one at a time. */
     void onCommitted(long height) {
         if (height > committedHeight) {
             committedHeight = height;
         }
     }
 
+    /** Thread-safe. */
     long getNextHeight() {
         return nextHeight;
     }
@@ -80,7 +82,7 @@ final class BlockSource {
         keyHistoryLoaded = keyHistoryLoaded || history.loadKeyHistory();
         CommittedBlock block = keyHistoryLoaded ? findBlock(nextHeight) : null;
         if (block != null) {
-            nextHeight++;
+            nextHeight = block.height() + 1;
         }
         return block;
     }

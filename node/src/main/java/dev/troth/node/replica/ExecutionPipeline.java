@@ -9,6 +9,7 @@ import dev.troth.ledger.InvariantViolation;
 import dev.troth.node.replica.BlockSource.CommittedBlock;
 import dev.troth.node.replica.certification.Certifier;
 import dev.troth.node.runtime.Stages;
+import dev.troth.node.transfer.StateTransfer;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ReplicaSignature;
 import dev.troth.proto.TransferResponse;
@@ -32,6 +33,8 @@ final class ExecutionPipeline {
 
     private final Stages stages;
     private final BlockSource source;
+    private final BlockReadAhead readAhead;
+    private final StateTransfer transfer;
     private final BlockExecutor executor;
     private final Certifier certifier;
     private final CheckpointWriter checkpoints;
@@ -47,6 +50,9 @@ final class ExecutionPipeline {
 
     private volatile Gate gate = (_, _) -> false;
 
+    /** True from before the gate is asked until the block that it has admitted occupies the pipeline. */
+    private volatile boolean isAdmitting;
+
     // Guarded by this.
     private final Deque<Integer> inputSizes = new ArrayDeque<>();
     private long inputBytes;
@@ -59,6 +65,7 @@ final class ExecutionPipeline {
     ExecutionPipeline(
             Stages stages,
             BlockSource source,
+            StateTransfer transfer,
             BlockExecutor executor,
             Certifier certifier,
             CheckpointWriter checkpoints,
@@ -68,6 +75,8 @@ final class ExecutionPipeline {
             Consumer<SealedBlock> onSealed) {
         this.stages = stages;
         this.source = source;
+        this.transfer = transfer;
+        readAhead = new BlockReadAhead(source, transfer);
         this.executor = executor;
         this.certifier = certifier;
         this.checkpoints = checkpoints;
@@ -85,11 +94,11 @@ final class ExecutionPipeline {
         stages.prepare().repeat(RETRY_INTERVAL, this::admitBlocks);
     }
 
+    /** Calls must be serial. */
     void onCommitted(long height) {
-        stages.prepare().execute(() -> {
-            source.onCommitted(height);
-            admitBlocks();
-        });
+        // Not in the task: after a wait for the store, each queued task would find only one more block to read ahead.
+        source.onCommitted(height);
+        stages.prepare().execute(this::admitBlocks);
     }
 
     void onFetchResponse(TransferResponse response) {
@@ -113,11 +122,15 @@ final class ExecutionPipeline {
     }
 
     /**
-     * Returns whether every admitted block has left the pipeline, and the log has committed {@code height}: an archive that
+     * Returns whether every admitted block is below {@code height} and has left the pipeline, and the log has committed {@code height}: an archive that
      * is ahead of the log proves that the log was cut. Call it on the publish executor, while the gate is closed.
      */
     synchronized boolean canSkipTo(long height) {
-        return inputSizes.isEmpty() && checkpoints.isIdle() && source.getCommittedHeight() >= height;
+        return !isAdmitting
+                && inputSizes.isEmpty()
+                && source.getNextHeight() <= height
+                && checkpoints.isIdle()
+                && source.getCommittedHeight() >= height;
     }
 
     /**
@@ -126,6 +139,7 @@ final class ExecutionPipeline {
      */
     void skipTo(long height, Consumer<ChainState> onLoaded, Runnable onSkipped) {
         stages.fold().execute(() -> {
+            transfer.fetchLivePages();
             executor.loadCheckpoint();
             solver.clearDecisions();
             executedHeight = executor.getLoadedHeight();
@@ -136,9 +150,11 @@ final class ExecutionPipeline {
             stages.publish().execute(() -> {
                 certifier.skipTo(height);
                 checkpoints.skipTo(height);
-                onLoaded.accept(Objects.requireNonNull(executor.getLoadedChainState()));
+                ChainState state = Objects.requireNonNull(executor.getLoadedChainState());
+                onLoaded.accept(state);
                 stages.prepare().execute(() -> {
                     source.skipTo(height);
+                    readAhead.onStateInstalled(state);
                     onSkipped.run();
                     admitBlocks();
                 });
@@ -157,16 +173,19 @@ final class ExecutionPipeline {
 
     /** Prepares one block a task, so that the fold need not wait for the end of a backlog. */
     private void admitBlocks() {
+        isAdmitting = true;
         CommittedBlock block = hasCapacity()
                         && !checkpoints.isBehind()
                         && gate.allowsExecution(source.getNextHeight(), source.getAvailableHeight())
-                ? source.takeNextBlock()
+                ? readAhead.takeNextBlock()
                 : null;
         if (block == null) {
+            isAdmitting = false;
             return;
         }
         timer.startStage(block.height(), StageTimer.Stage.EXECUTE);
         reserveCapacity(block.inputs().size());
+        isAdmitting = false;
         PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
         stages.fold().execute(() -> executeBlock(block, prepared));
         stages.prepare().execute(this::admitBlocks);

@@ -267,6 +267,7 @@ public final class Replica implements ReplicaService {
         pipeline = new ExecutionPipeline(
                 stages,
                 new BlockSource(history, log, transfers),
+                stateTransfer,
                 executor,
                 certifier,
                 checkpoints,
@@ -292,6 +293,7 @@ public final class Replica implements ReplicaService {
                 new SiteRecovery(config.federation(), history, initialCertifiedHeight, peers, log, snapshotCheck),
                 router,
                 stages.publish());
+        peers.setHistoryStatus(readiness::getHistoryStatus);
         peers.setContacts(config.peerContacts());
         peers.setReadBarrier(() -> readCertified(/* stale= */ false, history::getCertifiedHeight));
         addListener(peers);

@@ -146,12 +146,16 @@ final class GroupMember {
         }
     }
 
+    static boolean hasSiteRecoveryBetween(long earlierTerm, long laterTerm) {
+        return laterTerm - earlierTerm > ReplicatedLog.SITE_RECOVERY_TERM_GAP / 2;
+    }
+
     /** A data directory without a term is empty, or was restored from a backup. */
     private boolean showsMissedSiteRecovery(RaftReplicaState answer) {
         int ownTerm = local.store().getVote().getTerm();
         return certifiedHeight > 0
                 && ownTerm > 0
-                && answer.getTerm() - ownTerm > ReplicatedLog.SITE_RECOVERY_TERM_GAP / 2
+                && hasSiteRecoveryBetween(ownTerm, answer.getTerm())
                 && answer.getDeclaredDisks() != DeclaredDisks.DECLARED_DISKS_ALL;
     }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
+import dev.troth.node.group.TermSource;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.BlockHeader;
@@ -72,6 +73,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId))));
         mesh.setProgressListener(peerId ->
                 executor.execute(() -> runIfParticipating(participant -> participant.onLinkProgress(peerId))));
+        mesh.setTermSource(new StatusTermSource());
         register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
         register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);
         register(GroupChannel.RECOVERY, StateProbe.parser(), (senderId, probe) -> {
@@ -340,6 +342,21 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         if (participant != null && participant.isLeading() && reportedLeadingTerm != current.term()) {
             reportedLeadingTerm = current.term();
             listener.onLeading(current.term(), current.committedHeight());
+        }
+    }
+
+    private final class StatusTermSource implements TermSource {
+        @Override
+        public long getTerm() {
+            return status.term();
+        }
+
+        /** A restored backup has no term. A group that is recovering may have to continue from it, and so needs its members. */
+        @Override
+        public boolean mayHaveMissedSiteRecovery(long remoteTerm) {
+            LogStatus current = status;
+            return GroupMember.hasSiteRecoveryBetween(remoteTerm, current.term())
+                    && (remoteTerm > 0 || current.role() != ReplicaRole.REPLICA_ROLE_RECOVERING);
         }
     }
 }

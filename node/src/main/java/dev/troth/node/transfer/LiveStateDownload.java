@@ -51,6 +51,10 @@ final class LiveStateDownload {
         return new ProjectionSum(projectionLanes);
     }
 
+    String getSourceId() {
+        return download.getSourceId();
+    }
+
     void cancel() {
         download.cancel();
     }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,11 @@ final class OfferCollector {
     /** Forgets the replicas that a later key set has removed. */
     void retainMembers(Predicate<String> isMember) {
         calls.keySet().removeIf(isMember.negate());
+    }
+
+    /** Passes each replica to {@code visitor}, with the height of the checkpoint that it has said it copies, or 0. */
+    void visitCopiedHeights(ObjLongConsumer<String> visitor) {
+        calls.keySet().forEach(id -> visitor.accept(id, getAnswer(id).getCopiedHeight()));
     }
 
     long countAnswers() {

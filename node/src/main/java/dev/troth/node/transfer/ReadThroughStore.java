@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class ReadThroughStore implements StateStore {
     private static final byte[] NO_BYTES = {};
     private static final int MAX_DELETION_COUNT = 16_384;
     private static final int MAX_MOVED_PACK_COUNT = 1_024;
+    private static final int MAX_FETCHED_BYTES_PER_WRITE = 1 << 20;
 
     private final StateStore local;
     private volatile @Nullable RemoteSnapshot remote;
@@ -74,6 +77,25 @@ final class ReadThroughStore implements StateStore {
                 .filter(row -> isRemote(row.key()))
                 .map(row -> Packs.isPacked(row.key()) ? new EncodedRow(getStagedKey(row.key()), row.value()) : row)
                 .toList());
+    }
+
+    /** Stores those of the deferred rows of {@code keys} that exist, so that no later read of them blocks. */
+    void fetchRows(List<byte[]> keys) {
+        RemoteSnapshot snapshot = remote;
+        if (snapshot == null) {
+            return;
+        }
+        Map<ByteString, ByteString> values = new LinkedHashMap<>();
+        var byteCount = new AtomicLong();
+        snapshot.readValues(selectRemoteKeys(keys), (key, value) -> {
+            values.put(key, value);
+            if (byteCount.addAndGet(value.size()) >= MAX_FETCHED_BYTES_PER_WRITE) {
+                storeRemoteValues(List.copyOf(values.keySet()), values);
+                values.clear();
+                byteCount.set(0);
+            }
+        });
+        storeRemoteValues(List.copyOf(values.keySet()), values);
     }
 
     boolean hasCopiedPack(byte[] key) {

@@ -33,7 +33,7 @@ final class RemoteSnapshot {
     private static final int POLLS_PER_WARNING = 600;
     private static final long MAX_CACHED_BYTES = 16 << 20;
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
-    private static final int MAX_KEYS_PER_QUERY = 256;
+    private static final int MAX_KEYS_PER_QUERY = 4_096;
 
     private final Environment environment;
     private final SourceSet sources;

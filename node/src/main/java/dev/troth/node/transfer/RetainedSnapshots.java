@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,6 +71,12 @@ final class RetainedSnapshots {
     private final LongSupplier nanoClock;
     private final NavigableMap<Long, Entry> entriesByHeight = new ConcurrentSkipListMap<>();
 
+    /** Rises only after that checkpoint's snapshot is open. */
+    private volatile long storedHeight;
+
+    /** By reader, the height of a checkpoint that the store has not reached yet. Guarded by this. */
+    private final Map<String, Long> pendingHeights = new TreeMap<>();
+
     /** A read holds the read lock, so that its snapshot stays open. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
@@ -88,13 +95,37 @@ final class RetainedSnapshots {
     }
 
     /** Call it when the store holds the checkpoint at {@code height}, and before its next write. */
-    void retainSnapshot(long height) {
+    synchronized void retainSnapshot(long height) {
         Entry entry = entriesByHeight.get(height);
         if (entry != null && store.isComplete()) {
             entry.snapshot = store.openSnapshot(store.getPackCount());
         } else {
             entriesByHeight.remove(height);
         }
+        storedHeight = height;
+        pendingHeights.forEach((readerId, pendingHeight) -> {
+            if (pendingHeight == height) {
+                makeDurable(height, readerId);
+            }
+        });
+        pendingHeights.values().removeIf(pendingHeight -> pendingHeight <= height);
+    }
+
+    /** It needs no lock, so a lookup does not wait for a checkpoint's write. */
+    long getStoredHeight() {
+        return storedHeight;
+    }
+
+    /**
+     * Returns false if the store has reached {@code height}. Otherwise this replica has lost its state and executes the blocks again, and
+     * it will retain that checkpoint for {@code readerId}.
+     */
+    synchronized boolean reserveFutureSnapshot(long height, String readerId) {
+        if (height <= storedHeight) {
+            return false;
+        }
+        pendingHeights.put(readerId, height);
+        return true;
     }
 
     /** Opens the snapshots that an earlier process made durable, which any of {@code memberIds} may read. Call it after the loaded checkpoint is retained. */

@@ -26,6 +26,9 @@ final class RowDownload {
 
     private boolean needsPacks;
 
+    /** The same source may return with a store that it has rebuilt. */
+    private boolean hasLostSource;
+
     private long nextPackNumber;
     private long callCount;
     private String sourceId = "";
@@ -74,7 +77,10 @@ final class RowDownload {
     /** Starts the download, or leaves a source that has failed. Call it periodically. Returns false if no source can continue it. */
     boolean selectSource() {
         String selectedId = sources.selectSource(sourceId, TransferRanges.needsLiveState(createPageQuery()));
-        if (selectedId != null && !selectedId.equals(sourceId) && !hasEnded()) {
+        if (selectedId == null) {
+            hasLostSource = true;
+        } else if ((hasLostSource || !selectedId.equals(sourceId)) && !hasEnded()) {
+            hasLostSource = false;
             sourceId = selectedId;
             nextPackNumber = 0;
             call.cancel(false);

@@ -15,6 +15,7 @@ import dev.troth.proto.StateTraffic;
 import dev.troth.protocol.ApiException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class SnapshotServer {
     private final GroupLinks links;
     private final RetainedSnapshots snapshots;
     private final Supplier<List<Certificate>> keyHistory;
+    private final LongSupplier copiedHeight;
 
     /** The requester's execution waits for these. */
     private final Executor lookupExecutor;
@@ -45,7 +47,9 @@ final class SnapshotServer {
             Environment environment,
             GroupLinks links,
             RetainedSnapshots snapshots,
-            Supplier<List<Certificate>> keyHistory) {
+            Supplier<List<Certificate>> keyHistory,
+            LongSupplier copiedHeight) {
+        this.copiedHeight = copiedHeight;
         this.links = links;
         this.snapshots = snapshots;
         this.keyHistory = keyHistory;
@@ -62,7 +66,12 @@ final class SnapshotServer {
         var call = new Call(replicaId, request.getCallId());
         ByteString result = chunkedResults.asMap().remove(call);
         if (result == null) {
-            result = evaluateQuery(replicaId, request.getQuery()).toByteString();
+            StateResult evaluated = evaluateQuery(replicaId, request.getQuery());
+            if (evaluated.getPending() && request.getQuery().getKindCase() != StateQuery.KindCase.KIND_NOT_SET) {
+                // The requester repeats it after each later answer.
+                return;
+            }
+            result = evaluated.toByteString();
         }
         int start = Math.clamp(request.getOffset(), 0, result.size());
         int end = start
@@ -94,6 +103,13 @@ final class SnapshotServer {
     }
 
     private @Nullable StateResult readSnapshot(String replicaId, StateQuery query) {
+        if (query.getHeight() > snapshots.getStoredHeight()
+                && snapshots.reserveFutureSnapshot(query.getHeight(), replicaId)) {
+            return StateResult.newBuilder()
+                    .setUnavailable(true)
+                    .setPending(true)
+                    .build();
+        }
         if (!query.hasLookup()) {
             snapshots.makeDurable(query.getHeight(), replicaId);
         }
@@ -108,6 +124,7 @@ final class SnapshotServer {
             return StateResult.newBuilder()
                     .addAllOffers(snapshots.listOffers())
                     .addAllKeyHistory(keyHistory.get())
+                    .setCopiedHeight(copiedHeight.getAsLong())
                     .build();
         } catch (ApiException _) {
             // A block that ends a key epoch is damaged here.

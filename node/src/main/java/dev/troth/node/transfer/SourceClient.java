@@ -50,6 +50,8 @@ final class SourceClient {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Map<RouteKey, TransferRoute> routes = new HashMap<>();
 
+    private long scannedBytes;
+
     SourceClient(Environment environment, GroupLinks links) {
         this.environment = environment;
         this.links = links;
@@ -80,6 +82,11 @@ final class SourceClient {
                 sendRequest(call);
             }
         }
+    }
+
+    /** Returns the bytes of all scans' results that have arrived so far. */
+    synchronized long getScannedBytes() {
+        return scannedBytes;
     }
 
     synchronized void dropCalls() {
@@ -115,6 +122,9 @@ final class SourceClient {
                 response.getData().size(), Math.max(0, environment.getMonotonicNanos() - response.getSentNanos()));
         call.receivedBytes = isSameResult ? call.receivedBytes.concat(response.getData()) : ByteString.EMPTY;
         call.resultChecksum = response.getResultChecksum();
+        if (call.query.hasScan()) {
+            scannedBytes += response.getData().size();
+        }
         if (isSameResult && call.receivedBytes.size() >= response.getResultSize()) {
             return calls.remove(call.id);
         }

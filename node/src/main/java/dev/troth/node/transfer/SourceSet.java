@@ -11,9 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicas that retain one checkpoint, and whether each answers. Thread-safe. */
 final class SourceSet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SourceSet.class);
+
     /** This many sources must agree on whatever no certificate covers. */
     static final int MIN_AGREEING_COUNT = 2;
 
@@ -29,6 +33,9 @@ final class SourceSet {
 
         /** False after the source's restart, which keeps only the checkpoint's history. */
         boolean hasLiveState = true;
+
+        /** It has lost its state, and has not executed up to the checkpoint again yet. */
+        boolean isPending;
 
         CompletableFuture<StateResult> renewal = CompletableFuture.completedFuture(StateResult.getDefaultInstance());
 
@@ -74,14 +81,30 @@ final class SourceSet {
                 client.sendQuery(sourceId, query.setHeight(height).build());
         boolean needsLiveState = TransferRanges.needsLiveState(query);
         var _ = call.thenAccept(result -> {
-            if (result.getUnavailable() && needsLiveState) {
+            if (result.getPending() || !result.getUnavailable()) {
+                recordPending(sourceId, result.getPending());
+            } else if (needsLiveState) {
                 // The next renewal shows whether it has lost the history too.
                 recordLostLiveState(sourceId);
-            } else if (result.getUnavailable()) {
+            } else {
+                LOGGER.warn("A source has lost the checkpoint: replica={} height={}", sourceId, height);
                 removeSource(sourceId);
             }
         });
         return call;
+    }
+
+    private synchronized void recordPending(String sourceId, boolean isPending) {
+        Source source = sourcesById.get(sourceId);
+        if (source != null && source.isPending != isPending) {
+            source.isPending = isPending;
+            LOGGER.warn(
+                    isPending
+                            ? "A source has lost its state, and must execute up to the checkpoint again: replica={} height={}"
+                            : "A source has the checkpoint again: replica={} height={}",
+                    sourceId,
+                    height);
+        }
     }
 
     private synchronized void recordLostLiveState(String sourceId) {
@@ -93,7 +116,8 @@ final class SourceSet {
 
     /** Returns whether enough sources are left to answer the reads of the history. */
     synchronized boolean canAnswerReads() {
-        return sourcesById.size() >= MIN_AGREEING_COUNT && !isExhausted();
+        return sourcesById.values().stream().filter(source -> !source.isPending).count() >= MIN_AGREEING_COUNT
+                && !isExhausted();
     }
 
     synchronized List<String> listIds() {
@@ -129,6 +153,7 @@ final class SourceSet {
         long minSilenceNanos = getMinSilenceNanos();
         List<String> responsiveIds = sourcesById.entrySet().stream()
                 .filter(entry -> nowNanos - entry.getValue().heardNanos - minSilenceNanos <= MAX_SILENCE_NANOS)
+                .filter(entry -> !entry.getValue().isPending)
                 .filter(entry -> entry.getValue().hasLiveState || !needsLiveState)
                 .map(Map.Entry::getKey)
                 .toList();
@@ -162,6 +187,7 @@ final class SourceSet {
     private long getMinSilenceNanos() {
         long nowNanos = nanoClock.getAsLong();
         return sourcesById.values().stream()
+                .filter(source -> !source.isPending)
                 .mapToLong(source -> nowNanos - source.heardNanos)
                 .min()
                 .orElse(Long.MAX_VALUE);

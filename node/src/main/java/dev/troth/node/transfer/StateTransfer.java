@@ -1,6 +1,7 @@
 package dev.troth.node.transfer;
 
 import dev.troth.core.block.ChainState;
+import dev.troth.core.digest.LivePages;
 import dev.troth.core.digest.StoredSum;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.store.EncodedRow;
@@ -27,16 +28,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a replica that lacks most of the history continue from the other replicas' checkpoint, and serves such replicas.
  * A transfer has four steps: collect offers, download the live state, install it, and copy the history. Execution pauses
- * for the first three. If one of them fails, the replica executes blocks and tries again later. journal/state-transfer.md
+ * while the first three make progress. If one of them fails, the replica executes blocks and tries again later. journal/state-transfer.md
  * has the reasoning.
  */
 public final class StateTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
     private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration INSTALLATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration INSTALLATION_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+    private static final String CANNOT_SKIP_REASON =
+            "the replica has caught up, or must compare its blocks with evidence";
 
     private final Environment environment;
     private final SerialExecutor executor;
@@ -47,10 +50,15 @@ public final class StateTransfer {
     private final ReadThroughStore store;
     private final RetainedSnapshots snapshots;
     private final SourceClient client;
+    private final ExecutionPause pause;
 
     private volatile @Nullable SourceSet sources;
-    private volatile boolean pausesExecution;
-    private volatile boolean hasInstalled;
+
+    /** Stays true after an installation, of which a process has at most one. */
+    private volatile boolean isAttempting;
+
+    private volatile long nextBlockHeight;
+    private volatile long availableBlockHeight;
     private volatile long nextAttemptNanos;
 
     private volatile ProjectionSum projections = new ProjectionSum();
@@ -59,6 +67,7 @@ public final class StateTransfer {
     // Confined to the executor.
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
     private long stepStartNanos;
+    private long scannedBytes;
 
     /** A replica that is at most {@code minSkippedBlockCount} blocks behind executes them. */
     public StateTransfer(
@@ -76,6 +85,8 @@ public final class StateTransfer {
         store = new ReadThroughStore(environment.openStateStore());
         snapshots = new RetainedSnapshots(store, environment::getMonotonicNanos);
         client = new SourceClient(environment, links);
+        pause = new ExecutionPause(
+                environment::getMonotonicNanos, () -> links.getMaxRoundTrip(listConnectedMemberIds()));
         nextAttemptNanos = environment.getMonotonicNanos();
     }
 
@@ -102,7 +113,7 @@ public final class StateTransfer {
                     .map(Member::getId)
                     .toList());
         }
-        var server = new SnapshotServer(environment, links, snapshots, keyHistory);
+        var server = new SnapshotServer(environment, links, snapshots, keyHistory, this::getCopiedHeight);
         links.register(GroupChannel.STATE_TRANSFER, (senderId, bytes) -> {
             StateTraffic traffic = GroupMessages.parse(StateTraffic.parser(), senderId, bytes);
             if (traffic != null && traffic.hasRequest()) {
@@ -141,22 +152,34 @@ public final class StateTransfer {
      * over half of the blocks up to {@code availableHeight}. Calls must be serial.
      */
     public boolean allowsExecution(long nextHeight, long availableHeight, StateInstaller installer) {
-        if (!pausesExecution
-                && !hasInstalled
+        nextBlockHeight = nextHeight;
+        availableBlockHeight = availableHeight;
+        if (!isAttempting
                 && availableHeight - nextHeight > Math.max(minSkippedBlockCount, nextHeight)
                 && environment.getMonotonicNanos() - nextAttemptNanos >= 0
                 && installer.canSkipBlocks()) {
-            pausesExecution = true;
+            isAttempting = true;
+            pause.renewPause();
             var offers = new OfferCollector(client, federation, organizationId);
-            executor.execute(() -> beginStep(() -> collectOffers(offers, nextHeight, installer)));
+            executor.execute(() -> beginStep(() -> collectOffers(offers, installer)));
             return false;
         }
-        return !pausesExecution;
+        return !pause.isActive();
+    }
+
+    /** Blocks until the store has the pledges of the installed checkpoint's live rounds. Call it before loading that checkpoint. */
+    public void fetchLivePages() {
+        store.fetchRows(LivePages.listKeys(store));
     }
 
     /** The replica calls this when it has loaded the installed checkpoint. */
     public void resumeExecution() {
-        pausesExecution = false;
+        pause.endPause();
+    }
+
+    private long getCopiedHeight() {
+        SourceSet current = sources;
+        return current != null && isCopyingHistory() ? current.getHeight() : 0;
     }
 
     private boolean mayBeCopying(String replicaId) {
@@ -170,18 +193,25 @@ public final class StateTransfer {
         return links.getConnectedReplicaIds().stream().filter(links::isMember).toList();
     }
 
-    private void collectOffers(OfferCollector offers, long minHeight, StateInstaller installer) {
+    private void collectOffers(OfferCollector offers, StateInstaller installer) {
         List<String> connectedIds = listConnectedMemberIds();
         offers.requestOffers(connectedIds);
         offers.retainMembers(links::isMember);
+        // Their next renewal may come only after this replica has executed past that checkpoint.
+        offers.visitCopiedHeights((readerId, height) -> snapshots.reserveFutureSnapshot(height, readerId));
+        if (!installer.canSkipBlocks()) {
+            endAttempt(CANNOT_SKIP_REASON);
+            return;
+        }
         if (offers.countAnswers() < links.getKeySet().getMembersCount() - 1
                 && !isStepOlderThan(OFFER_TIMEOUT
                         .multipliedBy(offers.countAnswers() == 1 && connectedIds.size() > 1 ? 3 : 1)
                         .plus(links.getMaxRoundTrip(connectedIds).multipliedBy(2)))) {
-            repeatStep(() -> collectOffers(offers, minHeight, installer));
+            pause.endPauseIfIdle("the offer of a member");
+            repeatStep(() -> collectOffers(offers, installer));
             return;
         }
-        OfferCollector.Selection selection = offers.selectCheckpoint(minHeight);
+        OfferCollector.Selection selection = offers.selectCheckpoint(nextBlockHeight);
         if (selection == null) {
             endAttempt("no two replicas offer the same certified checkpoint of rules version 4");
             return;
@@ -197,6 +227,7 @@ public final class StateTransfer {
                 selection.certified().height(),
                 sourceIds);
         sources = selected;
+        pause.renewPause();
         LOGGER.info("Downloading the live state: height={} replicas={}", selected.getHeight(), sourceIds);
         var download = new LiveStateDownload(executor, selected, selection.certified(), selection.projectionDigest());
         downloadLiveState(new Attempt(selection, selected, download, installer));
@@ -205,26 +236,65 @@ public final class StateTransfer {
     private void downloadLiveState(Attempt attempt) {
         LiveStateDownload download = attempt.download();
         List<EncodedRow> rows = download.pollRows();
+        String obstacle = findObstacle(attempt);
         if (rows != null) {
-            beginStep(() -> installLiveState(rows, attempt));
-        } else if (!attempt.sources().canAnswerReads() || !download.continueDownload()) {
+            beginStep(() -> pauseForInstallation(rows, attempt));
+        } else if (obstacle != null || !download.continueDownload()) {
             download.cancel();
-            endAttempt("too few sources still have the checkpoint");
+            endAttempt(obstacle != null ? obstacle : "no responsive source still has the live state");
         } else {
+            long previousBytes = scannedBytes;
+            scannedBytes = client.getScannedBytes();
+            if (scannedBytes > previousBytes || links.hasInboundBacklog(download.getSourceId())) {
+                pause.renewPause();
+            }
+            pause.endPauseIfIdle("the live state from " + download.getSourceId());
             repeatStep(() -> downloadLiveState(attempt));
         }
     }
 
+    /** Returns why {@code attempt} can no longer install its checkpoint, or null. */
+    private @Nullable String findObstacle(Attempt attempt) {
+        if (!attempt.installer().canSkipBlocks()) {
+            return CANNOT_SKIP_REASON;
+        }
+        if (nextBlockHeight > attempt.sources().getHeight()) {
+            return "the execution has reached the checkpoint";
+        }
+        return attempt.sources().canAnswerReads() ? null : "too few sources still have the checkpoint";
+    }
+
+    /** Keeps the downloaded {@code rows} until the log has committed their height, and the delay after an idle pause has passed. */
+    private void pauseForInstallation(List<EncodedRow> rows, Attempt attempt) {
+        long height = attempt.sources().getHeight();
+        String obstacle = findObstacle(attempt);
+        if (obstacle != null || isStepOlderThan(INSTALLATION_TIMEOUT)) {
+            endAttempt(obstacle != null ? obstacle : "the replica could not skip to height=" + height + " in time");
+        } else if (availableBlockHeight >= height && environment.getMonotonicNanos() - nextAttemptNanos >= 0) {
+            pause.renewPause();
+            installLiveState(rows, attempt);
+        } else {
+            pause.endPauseIfIdle("the Raft log to commit height=" + height);
+            repeatStep(() -> pauseForInstallation(rows, attempt));
+        }
+    }
+
+    /** Requires an active pause. */
     private void installLiveState(List<EncodedRow> rows, Attempt attempt) {
-        if (!attempt.sources().canAnswerReads() || isStepOlderThan(INSTALLATION_TIMEOUT)) {
-            endAttempt(
-                    "the replica could not skip to height=" + attempt.sources().getHeight() + " in time");
+        String obstacle = findObstacle(attempt);
+        if (obstacle != null) {
+            endAttempt(obstacle);
+            return;
+        }
+        if (pause.endPauseIfIdle(
+                "the certificates of the executed blocks, the Raft log, or the others' confirmation of the archive")) {
+            delayNextAttempt();
+            repeatStep(() -> pauseForInstallation(rows, attempt));
             return;
         }
         StoredSum certified = attempt.selection().certified();
         var remote = new RemoteSnapshot(environment, attempt.sources(), store::isComplete);
         Runnable storeWriter = () -> {
-            hasInstalled = true;
             snapshots.closeAllSnapshots();
             store.installRows(rows, remote);
             projections = ProjectionSum.loadSum(store, certified.height());
@@ -261,9 +331,14 @@ public final class StateTransfer {
         LOGGER.info("Executing blocks instead of a state transfer: {}", reason);
         client.dropCalls();
         sources = null;
+        delayNextAttempt();
+        pause.endPause();
+        isAttempting = false;
+    }
+
+    private void delayNextAttempt() {
         nextAttemptNanos = environment.getMonotonicNanos() + retryDelayNanos;
         retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY.toNanos());
-        pausesExecution = false;
     }
 
     private void beginStep(Runnable step) {

@@ -71,7 +71,9 @@ final class SimulatedExecutor implements SerialExecutor {
             scheduled = false;
             return;
         }
+        process.setRunningThreadName(name);
         long syncNanos = process.runTask(tasks.remove());
+        process.setRunningThreadName("");
         if (process.hasProductionProfile()) {
             stalledUntilNanos = Math.max(stalledUntilNanos, simulation.getElapsedNanos() + syncNanos);
         } else {

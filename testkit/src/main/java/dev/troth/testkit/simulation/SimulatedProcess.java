@@ -36,7 +36,10 @@ final class SimulatedProcess implements Environment {
     private final SimulatedSockets sockets;
     private boolean alive = true;
     private boolean paused;
-    private int waitingTaskCount;
+    private boolean isCheckpointThreadWaiting;
+
+    /** Empty between tasks, and while the innermost task waits. */
+    private String runningThreadName = "";
 
     /** The storage's total sync time when the running task started, or {@link #NO_TASK}. */
     private long syncNanosBeforeTask = NO_TASK;
@@ -96,10 +99,14 @@ final class SimulatedProcess implements Environment {
     public boolean waitForCompletion(CompletableFuture<?> future, Duration timeout) {
         long taskSyncNanos = getTaskSyncNanos();
         syncNanosBeforeTask = NO_TASK;
-        waitingTaskCount++;
+        String threadName = runningThreadName;
+        boolean wasCheckpointThreadWaiting = isCheckpointThreadWaiting;
+        runningThreadName = "";
+        isCheckpointThreadWaiting |= CHECKPOINT_THREAD_NAMES.contains(threadName);
         simulation.runInsideTask(() -> !alive || (future.isDone() && !paused), timeout);
         simulation.runInsideTask(() -> !alive || !paused, MAX_PAUSE_DURING_WAIT);
-        waitingTaskCount--;
+        isCheckpointThreadWaiting = wasCheckpointThreadWaiting;
+        runningThreadName = threadName;
         if (!alive) {
             throw new ProcessKilled();
         }
@@ -110,7 +117,11 @@ final class SimulatedProcess implements Environment {
 
     /** A monitor excludes nothing on the simulation's one thread, so the threads that would wait for it do not run. */
     boolean isBlocked(String threadName) {
-        return waitingTaskCount > 0 && CHECKPOINT_THREAD_NAMES.contains(threadName);
+        return isCheckpointThreadWaiting && CHECKPOINT_THREAD_NAMES.contains(threadName);
+    }
+
+    void setRunningThreadName(String threadName) {
+        runningThreadName = threadName;
     }
 
     @Override

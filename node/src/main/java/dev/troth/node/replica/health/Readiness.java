@@ -2,6 +2,7 @@ package dev.troth.node.replica.health;
 
 import dev.troth.core.block.ChainState;
 import dev.troth.node.clock.GroupClock;
+import dev.troth.node.peer.HistoryStatus;
 import dev.troth.node.replica.archive.ArchiveRepair;
 import dev.troth.node.replica.archive.ArchiveScrubber;
 import dev.troth.node.replica.archive.ArchivedHistory;
@@ -120,6 +121,14 @@ public final class Readiness {
     /** Returns whether this process may have answered a request. */
     public boolean hasCaughtUpOnce() {
         return publishedHeight >= requiredHeight;
+    }
+
+    /** Thread-safe. */
+    public HistoryStatus getHistoryStatus() {
+        if (hasCaughtUpOnce()) {
+            return HistoryStatus.CONFIRMED;
+        }
+        return log.getStatus().term() == 0 ? HistoryStatus.RESTORED : HistoryStatus.UNCONFIRMED;
     }
 
     /** Answers nothing before a block above {@code height} is published. Call it on the publish executor, unless {@link #hasCaughtUpOnce}. */

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
+import dev.troth.node.replica.certification.BlockSigner;
 import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.Certificate;
+import dev.troth.proto.Member;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,12 +75,13 @@ class RestoredArchiveMajorityTest extends TwoOrganizationScenario {
                 .hasStackTraceContaining("have different blocks at height=" + BACKUP_HEIGHT);
     }
 
+    /** Too few replicas answer to refute the block, so the restored ones execute it instead of waiting. */
     @Test
     void haltsOnAForeignBlockThatTwoReplicasRestoreWhileAThirdIsDown() {
         replaceLastBackupHeader();
 
         assertThatThrownBy(this::restoreTwoReplicasDuringOutage)
-                .hasStackTraceContaining("have different blocks at height=" + BACKUP_HEIGHT);
+                .hasStackTraceContaining("diverged at height=" + BACKUP_HEIGHT);
     }
 
     private void restoreTwoReplicasDuringOutage() {
@@ -88,6 +93,7 @@ class RestoredArchiveMajorityTest extends TwoOrganizationScenario {
         simulation.runFor(ofSeconds(20));
     }
 
+    /** Its certificate is valid, like that of an abandoned block. */
     private void replaceLastBackupHeader() {
         ArchivedBlock.Builder block = backup.removeLast().toBuilder();
         block.getCertificateBuilder()
@@ -95,6 +101,12 @@ class RestoredArchiveMajorityTest extends TwoOrganizationScenario {
                         .setPreviousHash(Hashes.ZERO)
                         .build()
                         .toByteString());
+        Certificate.Builder certificate = block.getCertificateBuilder().clearSignatures();
+        for (Member member : home.getKeySet().getMembersList()) {
+            certificate.addSignatures(
+                    Objects.requireNonNull(new BlockSigner(member.getId(), () -> home.getKeys(member.getId()))
+                            .signHeader(home.getKeySet(), certificate.getHeader())));
+        }
         backup.add(block.build());
     }
 

@@ -28,6 +28,7 @@ import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.Reachability;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RetireOrganizationRequest;
@@ -646,6 +647,152 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                 .hasStackTraceContaining("diverged at height=" + (backup.height() + 1));
     }
 
+    /** Until the paused member answers, the restored replica cannot join, and executes its archive. */
+    @Test
+    void haltsWithAnAbandonedBackupWhileAnotherMemberIsPaused() {
+        SimulatedStorage.Snapshot backup =
+                abandonBlocks(/* laterBlockCount= */ 0).snapshot();
+        call(survivor, submit("continued"));
+        restored.getLast().getMachine().pause();
+
+        restoreBackup(restored.getFirst(), backup);
+        simulation.runFor(ofSeconds(10));
+        restored.getLast().getMachine().resume();
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(10)))
+                .hasStackTraceContaining("A backup from before a site recovery");
+    }
+
+    @Test
+    void namesBothCausesOfAConflictIfNoMemberHasCaughtUp() {
+        SimulatedStorage.Snapshot backup =
+                abandonBlocks(/* laterBlockCount= */ 0).snapshot();
+        call(survivor, submit("continued"));
+        restored.getLast().getMachine().pause();
+        survivor.beginOutage(SimulatedMachine::crash).run();
+        simulation.runFor(ofSeconds(1));
+
+        assertThatThrownBy(() -> {
+                    restoreBackup(restored.getFirst(), backup);
+                    simulation.runFor(ofSeconds(20));
+                })
+                .hasStackTraceContaining(
+                        "have different blocks. If the other replicas serve, move this data directory");
+    }
+
+    /** The peer could not tell the abandoned message from one of the continued history. */
+    @Test
+    void sendsNoMessageOfAnAbandonedBackup() {
+        certifyUnseenBlocks();
+        long abandonedHeight = pair.getFirst().getStatus().getCertifiedHeight();
+        SimulatedStorage.Snapshot backup = takeSnapshot(pair.getFirst());
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        List.of(survivor, restored.getLast())
+                .forEach(replica -> replica.getMachine().pause());
+        simulation.runFor(ofSeconds(5));
+        long receivedHeight = getReceivedHeight();
+
+        restoreBackup(restored.getFirst(), backup);
+        simulation.runFor(ofSeconds(10));
+
+        assertThat(restored.getFirst().getStatus().getCertifiedHeight()).isEqualTo(abandonedHeight);
+        assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+    }
+
+    @Test
+    void servesBesideALostHostThatStartsAgainWithManyAbandonedBlocks() {
+        network.isolate(listMachines(pair));
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        simulation.runFor(ofSeconds(5));
+        appendBlocks(pair.getFirst(), "abandoned", 300);
+        simulation.runFor(ofSeconds(7));
+        appendBlocks(pair.getFirst(), "checkpoint", 1);
+        simulation.runFor(ofSeconds(1));
+        SimulatedStorage.Snapshot lostDisk = takeSnapshot(pair.getFirst());
+        recoverWithoutBlocksAbove(sharedHeight);
+        SimulatedReplica returned = findRestored(pair.getFirst().getId());
+        Runnable restart = returned.beginOutage(SimulatedMachine::losePower);
+        restoreMachine(returned, lostDisk);
+        restart.run();
+        simulation.runFor(ofSeconds(10));
+
+        assertThat(returned.getStatus().getWaitReason()).contains("from before a site recovery");
+        assertThat(survivor.getStatus().getWaitReason()).isEmpty();
+        assertThat(home.findLeader().getStatus().getPeers(0).getReachability())
+                .isEqualTo(Reachability.REACHABILITY_REACHABLE);
+        returned.decommission();
+        simulation.runFor(ofSeconds(10));
+        assertThat(home.findLeader().getStatus().getPeers(0).getReachability())
+                .isEqualTo(Reachability.REACHABILITY_REACHABLE);
+        assertThat(call(survivor, submit("after")).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void ignoresTheKeySetOfALostHostThatStartsAgain() {
+        SimulatedStorage.Snapshot lostDisk = abandonKeySet();
+        SimulatedReplica returned = findRestored(pair.getFirst().getId());
+        Runnable restart = returned.beginOutage(SimulatedMachine::losePower);
+        SimulatedStorage.Snapshot recoveredDisk = takeSnapshot(returned);
+        restoreMachine(returned, lostDisk);
+        restart.run();
+        simulation.runFor(ofSeconds(10));
+        restart = returned.beginOutage(SimulatedMachine::losePower);
+        restoreMachine(returned, recoveredDisk);
+        restart.run();
+
+        replaceRestoredPair();
+
+        assertThatPledgesClear();
+    }
+
+    @Test
+    void ignoresTheKeySetOfAnAbandonedBackup() {
+        SimulatedStorage.Snapshot backup = abandonKeySet();
+        SimulatedReplica holder = findRestored(pair.getFirst().getId());
+        survivor.getMachine().pause();
+        restoreBackup(holder, backup);
+        survivor.getMachine().resume();
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(10))).hasStackTraceContaining("have different blocks");
+        holder.getMachine().getStorage().erase();
+        holder.start();
+
+        replaceRestoredPair();
+
+        assertThatPledgesClear();
+    }
+
+    /** Returns a lost disk, in whose abandoned blocks the pair has replaced the survivor. */
+    private SimulatedStorage.Snapshot abandonKeySet() {
+        network.isolate(listMachines(pair));
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        simulation.runFor(ofSeconds(5));
+        KeySet.Builder next = participant.getKeySet().toBuilder().setEpoch(1);
+        next.setMembers(participant.getReplicas().indexOf(survivor), participant.createNextMember());
+        call(pair.getFirst(), service -> service.changeKeySet(ADMIN, next.build()));
+        simulation.runFor(ofSeconds(5));
+        SimulatedStorage.Snapshot lostDisk = takeSnapshot(pair.getFirst());
+        recoverWithoutBlocksAbove(sharedHeight);
+        return lostDisk;
+    }
+
+    private void recoverWithoutBlocksAbove(int sharedHeight) {
+        losePair();
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+    }
+
+    private SimulatedReplica findRestored(String replicaId) {
+        return restored.stream()
+                .filter(replica -> replica.getId().equals(replicaId))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private record AbandonedBackup(SimulatedStorage.Snapshot snapshot, long height, Certificate certificate) {}
 
     private AbandonedBackup abandonBlocks(int laterBlockCount) {
@@ -660,11 +807,7 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
                 snapshot,
                 history.getCertifiedHeight(),
                 history.readBlock(history.getCertifiedHeight()).getCertificate());
-        losePair();
-        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
-        restorePair();
-        await(recoverSite(survivor));
-        waitUntilRecovered();
+        recoverWithoutBlocksAbove(sharedHeight);
         appendBlocks(survivor, "continued", laterBlockCount);
         for (int index = 0; index < 2; index++) {
             simulation.runFor(ofSeconds(7));

@@ -25,6 +25,7 @@ import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.Member;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.RaftEnvelope;
+import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
@@ -49,6 +50,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     private boolean dropsRepairRequests;
     private boolean dropsRaftMessages;
     private boolean dropsLaterChunks;
+    private boolean dropsScans;
     private boolean clearsSignatures;
     private int droppedChunkCount;
     private int fetchRequestCount;
@@ -464,7 +467,8 @@ class StateTransferTest extends ArchiveDamageScenario {
         restart.run();
         simulation.runFor(ofSeconds(5));
 
-        assertReceiverKeepsNamesUniqueAfterTheCopy();
+        assertReceiverHasTwoSources();
+        assertReceiverKeepsNamesUnique();
         assertCopyCompletes();
         assertThat(countInstallations()).isOne();
     }
@@ -480,6 +484,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     }
 
     @Test
+    @Tag("known-issue")
     void haltsIfTheHistoryDoesNotHaveTheCertifiedDigest() {
         sources.forEach(source ->
                 writeRow(source, Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented")));
@@ -544,22 +549,27 @@ class StateTransferTest extends ArchiveDamageScenario {
                 .isNotEqualTo(chunk.key());
     }
 
-    @Test
-    @Tag("known-issue")
-    void exitsIfEverySourceLosesTheCheckpoint() {
+    /** A slow source answers renewals before it has executed up to the checkpoint. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesTheCopyIfEverySourceLosesItsState(boolean executesSlowly) {
         installWithoutHistory();
         IntStream.range(0, 3).forEach(_ -> appendCheckpoint());
 
-        assertThatThrownBy(() -> {
-                    for (SimulatedReplica source : sources) {
-                        Runnable restart = source.beginOutage(SimulatedMachine::crash);
-                        source.getMachine().getStorage().eraseStateStore();
-                        restart.run();
-                        simulation.runFor(ofSeconds(5));
-                    }
-                })
-                .rootCause()
-                .hasMessageContaining("every source has lost that checkpoint");
+        for (SimulatedReplica source : sources) {
+            Runnable restart = source.beginOutage(SimulatedMachine::crash);
+            source.getMachine().getStorage().eraseStateStore();
+            restart.run();
+            if (executesSlowly) {
+                source.getMachine().stallThreads("prepare"::equals, ofSeconds(10));
+            }
+            simulation.runFor(ofSeconds(5));
+        }
+        simulation.runFor(ofSeconds(10));
+
+        assertReceiverHasTwoSources();
+        assertReceiverKeepsNamesUnique();
+        assertCopyCompletesWithoutRestart();
     }
 
     @Test
@@ -741,39 +751,48 @@ class StateTransferTest extends ArchiveDamageScenario {
         assertCopyCompletes();
     }
 
-    /** Passes while each block's pledge names cost a round trip of their own. */
-    @Test
-    @Tag("known-issue")
-    void fallsBehindDuringTheCopyIfBlocksArriveFasterThanOnePerRoundTrip() {
+    /** Over a slow link the log commits many blocks at once. If only the lookups are slow, it commits one at a time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsUpDuringTheCopyIfBlocksArriveFasterThanOnePerRoundTrip(boolean delaysOnlyLookups) {
         call(home.findLeader(), openRound("busy", 1_000, ofSeconds(500)));
         installWithoutHistory();
-        simulation.getNetwork().setExtraDelay(receiver.getMachine(), ofMillis(100));
+        simulation.getNetwork().setExtraDelay(receiver.getMachine(), ofMillis(delaysOnlyLookups ? 0 : 100));
 
         // The test's thread does not run while a read of the receiver waits, so every step is scheduled.
-        List<Long> lags = new ArrayList<>();
+        List<ReplicaStatus> statusesBySecond = new ArrayList<>();
         IntStream.range(0, 300)
                 .forEach(index -> context.schedule(ofMillis(25L * index), () -> {
                     var _ = send(sources.getFirst(), submit("org-1:busy", "p" + index, "org-2:plant"));
-                    if (index % 150 == 149) {
-                        lags.add(sources.getFirst().getStatus().getCertifiedHeight()
-                                - receiver.getStatus().getCertifiedHeight());
+                    if (delaysOnlyLookups) {
+                        sources.forEach(
+                                source -> source.getMachine().stallThreads("state-lookup"::equals, ofMillis(100)));
+                    }
+                    if (index % 40 == 0) {
+                        statusesBySecond.add(receiver.getStatus());
                     }
                 }));
         simulation.runFor(ofSeconds(8));
 
-        assertThat(lags.getFirst()).isGreaterThan(50);
-        assertThat(lags.getLast()).isGreaterThan(lags.getFirst() + 50);
+        // The small Raft log delays the commits by itself, so the execution is compared with the receiver's own log.
+        assertThat(statusesBySecond.getLast().getCommittedHeight()).isGreaterThan(400);
+        for (int second = 1; second < statusesBySecond.size(); second++) {
+            assertThat(statusesBySecond.get(second).getCertifiedHeight())
+                    .isGreaterThanOrEqualTo(statusesBySecond.get(second - 1).getCommittedHeight());
+        }
+        assertCopyCompletesWithoutRestart();
     }
 
-    /** Passes while the pages of an open round are not fetched together. */
-    @Test
-    @Tag("known-issue")
-    void looksUpEachPledgePageOfAnOpenRoundInAQueryOfItsOwn() {
-        call(home.findLeader(), openRound("large", 1_000, ofSeconds(500)));
+    /** At the home of a round, its accepted pledges are chunks of 32. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void looksUpThePledgesOfAnOpenRoundInOneQuery(boolean isHome) {
+        String roundId = isHome ? "org-2:large" : "org-1:large";
+        call((isHome ? participant : home).findLeader(), openRound("large", 1_000, ofSeconds(500)));
         simulation.runFor(ofSeconds(1));
         int pageCount = 5;
         IntStream.range(0, pageCount * 64)
-                .mapToObj(index -> send(sources.getFirst(), submit("org-1:large", "p" + index, "org-2:plant")))
+                .mapToObj(index -> send(sources.getFirst(), submit(roundId, "p" + index, "org-2:plant")))
                 .toList()
                 .forEach(this::await);
         appendCheckpoint();
@@ -782,16 +801,23 @@ class StateTransferTest extends ArchiveDamageScenario {
 
         installWithoutHistory();
 
+        call(receiver, submit(roundId, "after", "org-2:plant"));
+
+        List<ByteString> pageKeys = Stream.concat(
+                        IntStream.range(0, pageCount).mapToObj(index -> Table.PLEDGE_PAGE.getKey(roundId, index)),
+                        IntStream.range(0, isHome ? 2 * pageCount : 0)
+                                .mapToObj(index -> Table.ACCEPTED_PLEDGE_CHUNK.getKey(roundId, index)))
+                .map(ByteString::copyFrom)
+                .toList();
         assertThat(lookups)
-                .containsAll(IntStream.range(0, pageCount)
-                        .mapToObj(index -> List.of(ByteString.copyFrom(Table.PLEDGE_PAGE.getKey("org-1:large", index))))
-                        .toList());
+                .filteredOn(keys -> keys.stream().anyMatch(pageKeys::contains))
+                .containsOnly(pageKeys);
+        assertCopyCompletesWithoutRestart();
     }
 
-    /** Passes while an attempt pauses the execution although the log has not reached its checkpoint. */
     @Test
-    @Tag("known-issue")
-    void executesNoBlockForTenSecondsIfItCannotSkipToTheDownloadedState() {
+    void executesItsBlocksWhileItCannotSkipToTheDownloadedState() {
+        long logHeight = participant.getCertifiedHeight();
         Runnable restart = receiver.beginOutage(SimulatedMachine::crash);
         getStorage().eraseStateStore();
         appendCheckpoint();
@@ -799,10 +825,24 @@ class StateTransferTest extends ArchiveDamageScenario {
         dropsRaftMessages = true;
         restart.run();
 
-        simulation.runFor(ofSeconds(9));
-        assertThat(receiver.getHistory().getChainState()).isNull();
-        simulation.runFor(ofSeconds(6));
-        assertThat(receiver.getHistory().getChainState()).isNotNull();
+        simulation.runFor(ofSeconds(2));
+        assertThat(receiver.getStatus().getCertifiedHeight()).isEqualTo(logHeight);
+        assertThat(countInstallations()).isZero();
+        assertCopyCompletes();
+    }
+
+    /** The source falls silent before its offer, or before the live state. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void executesBlocksWhileASourceIsSilent(boolean hasOffered) {
+        silentSource = hasOffered ? null : sources.getFirst();
+        dropsScans = hasOffered;
+        restartWithEmptyDisk();
+
+        simulation.runFor(ofSeconds(2));
+
+        assertThat(receiver.getStatus().getCertifiedHeight()).isEqualTo(participant.getCertifiedHeight());
+        assertCopyCompletes();
         assertThat(countInstallations()).isZero();
     }
 
@@ -1001,6 +1041,7 @@ class StateTransferTest extends ArchiveDamageScenario {
                 lastScannedMachine = target;
             }
             return (dropsPackRequests && query.hasFirstPackNumber())
+                    || (dropsScans && query.hasScan())
                     || (dropsCopyFromFirstSource
                             && query.getScan().getLimit() == Integer.MAX_VALUE
                             && target.equals(sources.getFirst().getMachine()));
