@@ -10,3 +10,16 @@ The sockets stay open meanwhile, so the clients and peers of that replica waited
 Setting the option to 0 was not tried. It would run the native libraries' exit handlers beside threads that are still in them. So a replica that halts after a failure still has the delay, which is below the heartbeat timeout.
 
 **Test.** `TerminationTest.closesItsPortsBeforeTheJvmExits` blocks the exit with an agent. Its first version only raised that option to 10 s, and passed without the fix: the wait also ends when the last native call returns, which took 1 s.
+The present version fails without the fix.
+
+**Not shown: that no pledge is late under load.** `bench failover` ran 6 replicas without a warm-up on 4 cores of a host with a load average of about 100. The noise exceeds the effect:
+
+| Build, signal, pledges/s | Slowest reply of each fault, ms | Late pledges |
+| --- | --- | --- |
+| Before, `SIGTERM`, 300 | 352, 654, 515 | 0 |
+| After, `SIGTERM`, 300 | 288, 329, 1,016 | 11 |
+| After, `SIGTERM`, 200 | 566, 477, 567, 385, 655 | 1 |
+| Before, `SIGKILL`, 200 | 306, 355, 305, 656, 455 | 0 |
+
+The reply of 1,016 ms was not traced. No handover of the third row timed out. A second cause is possible, so the comparison needs repeating on an idle machine.
+In any case, a handover logs nothing for some tens of milliseconds, and a pledge that arrives that close to its deadline is late.
