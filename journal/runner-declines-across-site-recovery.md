@@ -41,3 +41,8 @@ The simulation showed two more: a restart dropped that decline if the file had n
 **Fix.** The device's decline of an effect that has begun survives a recovery and a missing cursor, and the timer stores it. An effect with other terms replaces it.
 
 **Tests.** The scenarios `site-recovery-after-failed-start-*`, `kill-after-failed-start*` and `site-recovery-replaces-failed-effect` each failed without it. The cost is one write of the cursor file for each failed start.
+
+## `if_cursor` accepted any text
+
+A model that tested the fix sent `if_cursor=garbage`, and the response was logged. The replica compared only the number of recoveries, which is 0 for any text without a prefix, so a client's mistake would have shown only after a site recovery.
+The value must now be a cursor of the organization's effect feed. `HttpApiTest.clearsRoundAndShowsEachAgentOnlyItsOwnPart` sends four others.

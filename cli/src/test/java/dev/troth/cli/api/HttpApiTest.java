@@ -120,7 +120,18 @@ class HttpApiTest {
         participant
                 .put("/v1/rounds/org-01:peak/pledges/late", "{\"resource\": \"org-02:idle\", \"kw\": 1}")
                 .assertError(409, "DEADLINE_PASSED", "deadline");
-        assertThat(first.put("/v1/effects/org-02:peak-1/response", "{\"response\": \"ACKNOWLEDGED\"}")
+        String response = "/v1/effects/org-02:peak-1/response";
+        String conditionalBody = "{\"response\": \"%s\", \"if_cursor\": \"%s\"}";
+        for (String cursor : List.of("garbage", "now", "org-01:1", "0~org-02:1")) {
+            first.put(response, conditionalBody.formatted("DECLINED", cursor))
+                    .assertError(400, "INVALID_ARGUMENT", "a next_cursor of the effect feed of org-02");
+        }
+        first.put(
+                        response,
+                        conditionalBody.formatted(
+                                "ACKNOWLEDGED", page.get("next_cursor").asText()))
+                .assertOk();
+        assertThat(first.put(response, "{\"response\": \"ACKNOWLEDGED\"}")
                         .assertOk()
                         .get("effect_response")
                         .asText())

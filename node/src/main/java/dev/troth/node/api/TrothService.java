@@ -397,7 +397,7 @@ public final class TrothService {
                         caller,
                         Permission.RESPOND,
                         command,
-                        () -> recoveryFence.requireCurrentCursor(request.getIfCursor()));
+                        () -> recoveryFence.requireCurrentCursor(replica.getOrganizationId(), request.getIfCursor()));
         return response.thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
     }
 

@@ -82,9 +82,17 @@ public final class RecoveryFence implements BlockListener {
         return read;
     }
 
-    /** Throws an {@code ApiException} if {@code ifCursor} is of another history. Call it in a linearizable read. */
-    public void requireCurrentCursor(String ifCursor) {
-        if (RecoveryCursor.parse(ifCursor).recoveryCount() != recoveryCount) {
+    /**
+     * Throws an {@code ApiException} unless {@code ifCursor} is a cursor of this organization's effect feed, in its current
+     * history. Call it in a linearizable read.
+     */
+    public void requireCurrentCursor(String organizationId, String ifCursor) {
+        RecoveryCursor cursor = RecoveryCursor.parse(ifCursor);
+        if (FeedCursor.parse(organizationId, cursor.feedCursor()) == null) {
+            throw InputErrors.createMismatch(
+                    "if_cursor", "empty, or a next_cursor of the effect feed of " + organizationId, ifCursor);
+        }
+        if (cursor.recoveryCount() != recoveryCount) {
             throw createCursorError("if_cursor", ifCursor);
         }
     }
