@@ -51,3 +51,18 @@ Argued cost: a doubt that arises in the last 20 s leaves the controller no time 
 
 A doubt that arose in the last 15 s still ended unchecked if the controller sent nothing more, because each request checked before it raised its own doubts. The distribution, and the match of an `optOut`, now check again at once.
 If that write fails, the distribution is still sent, and the check is repeated a second later. `expiresAnAcknowledgementWithTheDistributionThatPutsItInDoubt` reproduced it. Cost: such a distribution waits for one block.
+
+## The adapter's record of an expiry was wrong
+
+One model that tested the expiry read the first case, and another reproduced it and found the second, both on real processes.
+
+| Case | Result | Cause |
+| --- | --- | --- |
+| The resource lacks the adapter's agent when the expiry is due | The effect stayed assured, although the agent was restored in its window, and got no decline after its end | A refused request counted as an expiry, so it was never repeated |
+| The adapter is down from after the expiry until after the end | An effect that a stored `optOut` may have covered was declined, despite its expiry | The first check preceded the first read, which is what shows an expiry |
+
+An expiry now counts only if the organization accepted it and answered before the effect's end, since it ignores a later one. No doubt causes a decline before the first read.
+`ClientEffectLogTest` and `declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired` fail without that. The in-memory log had hidden both bugs: it refuses no expiry, and knew each one before its first snapshot.
+
+Argued cost: a refused expiry is sent again at each check, and a decline that is due at a start waits for the next check, at most 15 s.
+The read omits effects that ended over a day ago, so an adapter that is down for that long still sends that decline.

@@ -287,7 +287,8 @@ final class ClientEffectLog implements EffectLog {
     }
 
     @Override
-    public void expireAcknowledgement(String effectId) {
+    public void expireAcknowledgement(CertifiedEffect effect) {
+        String effectId = effect.id();
         if (responsesById.get(effectId) != EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED
                 || hasExpiredAcknowledgement(effectId)) {
             return;
@@ -297,12 +298,16 @@ final class ClientEffectLog implements EffectLog {
                 .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
                 .setValidForMillis(1)
                 .build());
-        expiredAcknowledgementIds.add(effectId);
+        // The request may have waited for a quorum until after the end.
+        boolean isApplied = !logged.isEmpty() && captureTime().get().isBefore(effect.end());
+        if (isApplied) {
+            expiredAcknowledgementIds.add(effectId);
+        }
         LOGGER.error(
                 "Expiring the acknowledgement of effect_id={}, because {}: accepted={}",
                 effectId,
                 ResponseReasons.UNCONFIRMED,
-                !logged.isEmpty());
+                isApplied);
     }
 
     @Override

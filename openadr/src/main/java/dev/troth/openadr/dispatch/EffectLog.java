@@ -72,8 +72,12 @@ interface EffectLog {
     /** Returns whether the rules versions of the effect's round, home and owner let an expired acknowledgement warn. */
     boolean canExpireAcknowledgement(String effectId);
 
-    /** Makes the effect unassured until its next acknowledgement. Writes nothing unless it has an unexpired one. */
-    void expireAcknowledgement(String effectId);
+    /**
+     * Makes the effect unassured until its next acknowledgement. Writes nothing unless it has an unexpired one. The
+     * organization may refuse the request, and ignores it after the effect's end; {@link #hasExpiredAcknowledgement} then
+     * stays false.
+     */
+    void expireAcknowledgement(CertifiedEffect effect);
 
     boolean hasExpiredAcknowledgement(String effectId);
 

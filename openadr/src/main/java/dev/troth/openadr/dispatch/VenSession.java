@@ -425,13 +425,17 @@ public final class VenSession {
                 pendingOptOuts.remove(event);
             }
         }
+        // Only a read shows which acknowledgements can expire or have expired, and a decline is final.
+        if (!reader.hasReadLog()) {
+            return;
+        }
         Confirmations.DueEffects due = listDueEffects();
         declineEffects(due.toDecline(), ResponseReasons.UNCONFIRMED);
         synchronized (this) {
             confirmations.removeEffects(due.toDecline());
             storeState();
         }
-        due.toExpire().forEach(effect -> log.expireAcknowledgement(effect.id()));
+        due.toExpire().forEach(log::expireAcknowledgement);
     }
 
     private synchronized Confirmations.DueEffects listDueEffects() {
@@ -441,7 +445,7 @@ public final class VenSession {
     /** A new doubt can concern an effect that ends before the next check. A failure must not delay a distribution. */
     private void expireDueAcknowledgements() {
         try {
-            listDueEffects().toExpire().forEach(effect -> log.expireAcknowledgement(effect.id()));
+            listDueEffects().toExpire().forEach(log::expireAcknowledgement);
         } catch (ApiException e) {
             LOGGER.error("Cannot expire an acknowledgement, retrying: {}", e.getMessage());
             idleCallCount = MAX_IDLE_CALL_COUNT;

@@ -358,7 +358,7 @@ class EventUpdateTest {
 
     @Test
     void repeatsAnEventWithAnExpiredAcknowledgementAfterARestart() {
-        log.expireAcknowledgement("a");
+        log.expireAcknowledgement(log.effects.getFirst());
         session = createSession();
 
         pollUntil(toInstant(11));
@@ -502,6 +502,26 @@ class EventUpdateTest {
         assertThat(log.expiredAcknowledgementIds).contains("a");
         pollUntil(toInstant(160));
         assertThat(log.responses.values()).containsOnly(EFFECT_RESPONSE_ACKNOWLEDGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired(boolean hasExpired) {
+        log.addEffect("b", 10, 90, 150);
+        answerEvent(pollCurrentEvent(), true);
+        log.time = toInstant(100);
+        var _ = session.recordOpts(session.receiveOpts(List.of(new Opt("a", 0, false))));
+        if (hasExpired) {
+            pollUntil(toInstant(102));
+        }
+        assertThat(log.hasExpiredAcknowledgement("a")).isEqualTo(hasExpired);
+
+        log.time = toInstant(160);
+        log.hasSnapshot = false;
+        session = createSession();
+        pollUntil(toInstant(161));
+
+        assertThat(log.isDeclined("a")).isEqualTo(!hasExpired);
     }
 
     private void restartWithEffectInDoubt() throws IOException {

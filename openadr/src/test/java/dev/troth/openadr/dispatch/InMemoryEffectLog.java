@@ -37,6 +37,9 @@ final class InMemoryEffectLog implements EffectLog {
     final Set<String> expiredAcknowledgementIds = new HashSet<>();
     boolean supportsExpiry = true;
     boolean available = true;
+    /** False as in a new {@link ClientEffectLog}, which knows of no expiry before its first snapshot. */
+    boolean hasSnapshot = true;
+
     long recoveryCount;
     private final Set<Change> history = new LinkedHashSet<>();
     private final Set<String> unorderedDeclinedIds = new HashSet<>();
@@ -144,6 +147,7 @@ final class InMemoryEffectLog implements EffectLog {
     public EffectSnapshot readSnapshot(Instant now) {
         readListener.run();
         time = time.plus(readDuration);
+        hasSnapshot = true;
         return readExtendedSnapshot(now, expiryThreshold);
     }
 
@@ -206,19 +210,19 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public boolean canExpireAcknowledgement(String effectId) {
-        return supportsExpiry;
+        return hasSnapshot && supportsExpiry;
     }
 
     @Override
-    public void expireAcknowledgement(String effectId) {
-        if (isAnswered(effectId) && !isDeclined(effectId)) {
-            expiredAcknowledgementIds.add(effectId);
+    public void expireAcknowledgement(CertifiedEffect effect) {
+        if (isAnswered(effect.id()) && !isDeclined(effect.id())) {
+            expiredAcknowledgementIds.add(effect.id());
         }
     }
 
     @Override
     public boolean hasExpiredAcknowledgement(String effectId) {
-        return expiredAcknowledgementIds.contains(effectId);
+        return hasSnapshot && expiredAcknowledgementIds.contains(effectId);
     }
 
     @Override

@@ -1,0 +1,136 @@
+package dev.troth.openadr.dispatch;
+
+import static dev.troth.openadr.dispatch.InMemoryEffectLog.toInstant;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.client.TrothClient;
+import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.Federation;
+import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.Organization;
+import dev.troth.proto.Pledge;
+import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.TrothGrpc;
+import dev.troth.protocol.ApiErrors;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.StreamObserver;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The expiry of an acknowledgement, against a scripted replica on loopback. */
+class ClientEffectLogTest {
+    private static final CertifiedEffect EFFECT =
+            new CertifiedEffect("own:a", "own:round", 40, toInstant(60), toInstant(120), toInstant(10), "00");
+
+    private volatile Instant time = EFFECT.start();
+    private volatile boolean isAgent = true;
+    private Server server;
+    private TrothClient client;
+    private ClientEffectLog log;
+
+    private final class ScriptedReplica extends TrothGrpc.TrothImplBase {
+        @Override
+        public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
+            response.onNext(ReplicaStatus.newBuilder()
+                    .setReady(true)
+                    .setRulesVersion(5)
+                    .setClockTimeMillis(time.toEpochMilli())
+                    .build());
+            response.onCompleted();
+        }
+
+        @Override
+        public void respondToEffect(RespondToEffectRequest request, StreamObserver<Pledge> response) {
+            if (isAgent) {
+                response.onNext(Pledge.newBuilder()
+                        .setId(request.getEffectId())
+                        .setEffectResponse(request.getResponse())
+                        .build());
+                response.onCompleted();
+            } else {
+                var trailers = new Metadata();
+                trailers.put(
+                        Metadata.Key.of(
+                                "troth-error-bin", ProtoUtils.metadataMarshaller(ApiError.getDefaultInstance())),
+                        ApiErrors.create(ErrorCode.ERROR_CODE_PERMISSION_DENIED, "not an agent of own:pump"));
+                response.onError(Status.PERMISSION_DENIED.asRuntimeException(trailers));
+            }
+        }
+    }
+
+    @BeforeEach
+    void acknowledgeEffect() throws Exception {
+        X509Bundle authority = new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=replica")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(authority);
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .sslContext(GrpcSslContexts.configure(SslContextBuilder.forServer(
+                                identity.getKeyPair().getPrivate(), identity.getCertificatePath()))
+                        .build())
+                .addService(new ScriptedReplica())
+                .build()
+                .start();
+        client = TrothClient.newBuilder()
+                .setUrls(List.of("https://127.0.0.1:" + server.getPort()))
+                .setCaCertificate(authority.getCertificatePEM())
+                .setToken("secret")
+                .setOrganization("own")
+                .setFederation(Federation.newBuilder()
+                        .addOrganizations(Organization.newBuilder().setId("own"))
+                        .build())
+                .disableReceiptVerification()
+                .disableMembershipCheck()
+                .build();
+        log = new ClientEffectLog(client, "own:pump", "shed");
+        log.recordResponse(EFFECT.id(), EFFECT_RESPONSE_ACKNOWLEDGED, "");
+        var _ = log.readTime();
+    }
+
+    @AfterEach
+    void stopReplica() throws InterruptedException {
+        client.close();
+        server.shutdownNow().awaitTermination();
+    }
+
+    @Test
+    void repeatsARefusedExpiry() {
+        isAgent = false;
+        log.expireAcknowledgement(EFFECT);
+        assertThat(log.hasExpiredAcknowledgement(EFFECT.id())).isFalse();
+
+        isAgent = true;
+        log.expireAcknowledgement(EFFECT);
+        assertThat(log.hasExpiredAcknowledgement(EFFECT.id())).isTrue();
+    }
+
+    @Test
+    void recordsNoExpiryThatIsAnsweredAfterTheEnd() {
+        time = EFFECT.end();
+        var _ = log.readTime();
+
+        log.expireAcknowledgement(EFFECT);
+
+        assertThat(log.hasExpiredAcknowledgement(EFFECT.id())).isFalse();
+    }
+}
