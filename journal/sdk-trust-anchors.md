@@ -105,3 +105,14 @@ a replica that waits for a bootstrap still says so.
 
 The request still fails only at its timeout. It cannot be answered, because a lone member sends the same bytes as a removed replica that is cut off. Failing at the first shortfall would end every
 request that now outlasts a restart of the group, and the timeout is the caller's limit for that.
+
+## After a lost key epoch, two errors did not name the directory
+
+**Found by** a model that tested the stored key history. On real processes, it recovered a site from a survivor that had missed a rotation. `troth replica status --wait`, the procedure's next command, said only that
+no majority confirms the members. It now gives the check's reason, which names the directory to delete.
+
+The procedure then changes the key set four times, so the group soon passes the lost epoch. If the lost keys verify the group's next epoch end, as in a run on real processes, the client continues by itself.
+Otherwise both SDKs refused the group without the advice: Java gave it only for attestations up to the stored epoch, and Python dropped the attestations of an answer whose epoch end did not verify.
+Any attestation that does not count now causes the advice.
+
+**Tests.** `TrustTest.namesItsStoredHistoryIfTheOrganizationHasPassedTheLostEpoch`, its counterpart in `test_membership.py`, and `RemovedReplicaTest`.

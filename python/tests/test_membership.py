@@ -139,6 +139,14 @@ class MembershipTest(unittest.TestCase):
         self.assertRaisesRegex(ApiError, f"delete {self.state_home}", self.create_client(1).get_resource, "battery")
         self.assertEqual(self.token_receivers, [1])
 
+    def test_names_stored_history_if_organization_has_passed_lost_epoch(self) -> None:
+        self.create_client(1).get_resource("battery")
+        create_proof = serve_proof(2, 2, 3)
+        # It does not verify as the end of the stored epoch 1.
+        key_history = [certify_replacement()]
+        self.handlers = [lambda nonce, epoch: {**create_proof(nonce, epoch), "key_history": key_history}] * 4
+        self.assertRaisesRegex(ApiError, f"delete {self.state_home}", self.create_client(1).get_resource, "battery")
+
     def test_replaces_damaged_stored_epoch(self) -> None:
         self.create_client(1).get_resource("battery")
         [path] = self.state_home.rglob("0.json")

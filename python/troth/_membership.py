@@ -111,10 +111,11 @@ class MembershipGuard:
         require(response.status == 200, f"HTTP {response.status}")
         proof = json.loads(body)
         require(isinstance(proof, dict), "the response is not a JSON object")
+        attestations = get_objects(proof, "attestations")
+        # They come first, because beside an epoch end that does not verify they show that a stored epoch may be lost.
+        tally.add_attestations(attestations)
         for epoch_end in get_objects(proof, "key_history"):
             self._store.append_epoch_end(epoch_end)
-        attestations = get_objects(proof, "attestations")
-        tally.add_attestations(attestations)
         return f"attestation_count={len(attestations)}"
 
 

@@ -197,6 +197,26 @@ class TrustTest {
         }
     }
 
+    /** The lost epoch 1 had other keys than the one whose end the replicas send. */
+    @Test
+    void namesItsStoredHistoryIfTheOrganizationHasPassedTheLostEpoch() {
+        assertServedBy(1);
+        ByteString header = BlockHeader.newBuilder()
+                .setFederationId("grid")
+                .setOrganizationId("org-01")
+                .setKeyEpoch(1)
+                .build()
+                .toByteString();
+        replicas.forEach(replica ->
+                replica.membershipHandler = request -> createProof(request.getNonce(), 2, 2, 3).toBuilder()
+                        .addKeyHistory(certifyReplacement().toBuilder().setHeader(header))
+                        .build());
+        try (var client = newBuilder(1).build()) {
+            assertThat(await(client.fetchMembership()).unconfirmedReason())
+                    .contains("delete " + stateDirectory.resolve("key-history"));
+        }
+    }
+
     @Test
     void replacesADamagedStoredEpoch() throws IOException {
         assertServedBy(1);

@@ -169,7 +169,8 @@ final class ReplicaGroup implements AutoCloseable {
                 ? requestWithToken.get()
                 : client.fetchPublicStatus(
                         url,
-                        "no majority confirms the members, so the token was not sent (see --skip-membership-check)");
+                        "no majority confirms the members, so the token was not sent (see --skip-membership-check): "
+                                + membership.unconfirmedReason());
     }
 
     private Optional<KeySet> findLatestKeySet(Map<String, ReplicaStatus> statusesByUrl) {

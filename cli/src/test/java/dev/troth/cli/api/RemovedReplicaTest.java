@@ -85,7 +85,7 @@ class RemovedReplicaTest {
 
             commands.succeed("cluster stop --only org-01:replica-2,org-01:replica-4");
             assertThat(commands.run("replica status --wait 2s" + OPTIONS).out())
-                    .containsPattern("replica-3 +UNKNOWN .*the token was not sent")
+                    .containsPattern("replica-3 +UNKNOWN .*the token was not sent.*only 1 of the 3 members")
                     .containsPattern("replica-4 +DOWN");
             assertThat(commands.run("replica scrub --organization org-01 --timeout 1s")
                             .err())

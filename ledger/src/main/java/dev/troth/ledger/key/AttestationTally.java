@@ -63,8 +63,7 @@ public final class AttestationTally {
                 .anyMatch(attestation -> attestation.getEpoch() == keySet.getEpoch()
                         && !challenge.isValidAttestation(keySet, attestation));
         boolean mayHaveLostEpoch = keySet.getEpoch() > 0
-                && (hasInvalidAttestation
-                        || attestations.stream().anyMatch(attestation -> attestation.getEpoch() < keySet.getEpoch()));
+                && attestations.stream().anyMatch(attestation -> !challenge.isValidAttestation(keySet, attestation));
         return "only " + countMembers() + " of the " + keySet.getMembersCount() + " members of "
                 + challenge.organizationId() + " confirmed key epoch " + keySet.getEpoch()
                 + (hasInvalidAttestation ? "; a signature does not match the id and keys of the federation file" : "")
