@@ -29,8 +29,33 @@ The argument does not cover a reachable peer with a later block. A model that re
 114 to 215 ms after the start, and a replica halted after 326 to 659 ms. By then 21 to 45 writes had been acknowledged in the second history.
 
 The table's first row rejects waiting for every peer, but not a bounded wait. A group without a recovered majority could run the [survey of a declaration](declaration-beside-a-silent-peer.md) before it serves. That would add a round trip to
-each restart of a whole group, and up to 3 s beside a silent peer, as after a regional blackout. It has not been built.
+each restart of a whole group, and up to 3 s beside a silent peer, as after a regional blackout. It was built, and not kept.
 `SiteRecoveryTest.acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeAReachablePeerHaltsThem` is the expected failure.
+
+## An attempt: a survey before the first block
+
+A leader proposed nothing before it had surveyed the peers, unless its log ended with a block of a leader that its process had known. It then took a read height, so that a deposed leader could not mistake its successor's blocks
+for lost ones. A valid certificate above that height, with a current signer, halted it. In the simulation and in one run on real processes, two replicas halted and no write was acknowledged.
+
+| The peer | From readiness to the first acknowledged write (simulation, one run each) |
+| --- | --- |
+| Runs | 77 ms |
+| Restarts too | 500 ms |
+| Is silent | 2.95 s |
+| Is silent, but the replicas restarted one at a time, and the leader failed | 5 ms |
+
+The first version failed 5 simulation tests. Four followed a declaration, where a second survey delayed the declaration's block. They passed once the handshake said whether a member was declared, and the leader then skipped the survey.
+
+That left 1 failure in 803 tests: `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost`. The new timing left its restored replica a follower, which [never uploaded](restored-segment-not-adopted.md#a-restored-follower-does-not-upload).
+The survey was not kept for that failure alone. Fix that bug first.
+
+| Idea | Why it was not used |
+| --- | --- |
+| Refuse clients, and let the blocks continue | The organization would confirm pledges while its agents cannot read their effects. Without a block, the wait is only a longer outage |
+| Propose one empty block, and wait for the peer's dispute | After the leader's halt, the other two would know a running group, and serve |
+
+By reading, the attempt left three gaps. A read during the survey can return the restored state. A leader that kept running while it was cut off does not survey. A replica whose checkpoint is the log's last block
+surveys without need, because it does not know that block's term.
 
 ## Old releases
 

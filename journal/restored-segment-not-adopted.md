@@ -18,3 +18,11 @@ The process script passed in 1 of 2 runs. In the other, ten restarts never made 
 **Test.** `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost`.
 
 **Cost.** One read of a manifest in each store, for each segment with a failed read, at most every 10 s.
+
+## A restored follower does not upload
+
+**Found by** a model that [changed the timing of restarts](forgery-with-a-majority-of-keys.md#an-attempt-a-survey-before-the-first-block), in the simulation. It is open. In
+`StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost` the restored replica leads in 8 of 8 seeds, so that test never reaches the 10 minutes. As a follower, it had not uploaded the first segment after
+16 minutes, while it adopted 15 newer ones from the leader. The only copy of the lost blocks then stays on its disk until it leads.
+
+**Failed attempt.** Each adoption restarts the 10 minutes, even that of a newer segment. Restarting them only for an awaited segment changed nothing, so that is not the whole cause.
