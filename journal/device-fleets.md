@@ -112,3 +112,10 @@ sixth of the fold's time at a common deadline, together with fewer passes. The n
 Its replacement is commit a0ec1dc5. In a burst, the round logs its firm pledges' resolutions, and each resource logs `hold_ended` later, under `timer_work`. Its first
 version counted a postponed hold as committed too after a restart, which the random tests found. It is not merged: its gain was not measured, `PostponedHoldsTest` and `ReleasedOutputTest` have not
 completed on it, and `LargeRowTest.capturesABoundedPartOfAStoredRoundWithoutItsConditions` fails, probably because the round retires later.
+
+## The benchmark counts late pledges
+
+A model that reviewed the journal noted that the margin of 20 s hid the stall. It is 5 s again. A pledge that is refused as late now counts in `refused_late`, and every expected outcome, commitment and effect
+follows from the accepted pledges. `polls_sent_before_deadline` replaces an exception. The full size has not been run since.
+
+A home whose store stalls it now [logs pledges for 30 s](overload-makes-pledges-late.md#fixed-pledges-that-waited-at-the-home-during-a-common-deadline). The stall of an owner is unchanged, and ends when its checkpoint is stored.

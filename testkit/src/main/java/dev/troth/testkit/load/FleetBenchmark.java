@@ -4,7 +4,9 @@ import static dev.troth.client.TrothClient.await;
 
 import dev.troth.client.TrothClient;
 import dev.troth.node.deployment.Cluster;
+import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
@@ -24,9 +26,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -34,11 +38,14 @@ import java.util.stream.Stream;
 
 /**
  * Registers a fleet of devices at a cluster's second organization, commits their next day to rounds of the first, and times
- * two further rounds. A refusal or a wrong answer throws.
+ * two further rounds. It counts the pledges that are refused as late. Any other refusal, or a wrong answer, throws.
  */
 public final class FleetBenchmark implements AutoCloseable {
     /** Each count of devices means the first ones, and is at most {@code deviceCount}. */
     public record Options(int deviceCount, int committedCount, int quarterHourCount, int waitingCount, int roundSize) {}
+
+    /** A round, and the devices whose pledges it has accepted. */
+    private record FilledRound(Round round, int window, BitSet devices) {}
 
     private static final int HOME = 0;
     private static final int OWNER = 1;
@@ -50,8 +57,7 @@ public final class FleetBenchmark implements AutoCloseable {
     private static final long DEVICE_KW = 10;
     private static final long WINDOW_MILLIS = Duration.ofMinutes(15).toMillis();
     private static final long POLL_MILLIS = 60_000;
-    /** This load saturates the store, and a replica then delays pledges for two checkpoint intervals of 6 s. */
-    private static final long MIN_OPEN_MILLIS = 20_000;
+    private static final long MIN_OPEN_MILLIS = 5_000;
     /** Of the day. It keeps the live pledges within the memory limits on a fast machine. */
     private static final int MAX_OPEN_PLEDGE_COUNT = 1_500_000;
 
@@ -66,6 +72,7 @@ public final class FleetBenchmark implements AutoCloseable {
     private final ClusterClients clients;
     private final StreamSender stream;
     private final JsonObject report = new JsonObject();
+    private final LongAdder lateCount = new LongAdder();
     /** The time that all pledges so far took, and their number. The first values allow for a cold JVM. */
     private long pledgingNanos = 200_000;
 
@@ -82,7 +89,7 @@ public final class FleetBenchmark implements AutoCloseable {
         for (Runnable phase :
                 List.<Runnable>of(this::registerDevices, this::commitDay, this::wakeAgents, this::clearLargeRound)) {
             phase.run();
-            progress.accept(report.encode());
+            progress.accept(report.put("refused_late", lateCount.sum()).encode());
         }
         return report;
     }
@@ -110,27 +117,33 @@ public final class FleetBenchmark implements AutoCloseable {
 
     private void commitDay() {
         long startNanos = System.nanoTime();
-        List<String> roundIds = new ArrayList<>();
+        List<FilledRound> rounds = new ArrayList<>();
         for (int window = 0; window < options.quarterHourCount(); window++) {
             int closedWindow = window - MAX_OPEN_PLEDGE_COUNT / options.committedCount();
             if (closedWindow >= 0) {
-                await(clients.getClient(HOME, 0).awaitOutcome(roundIds.get(closedWindow)));
+                await(clients.getClient(HOME, 0)
+                        .awaitOutcome(rounds.get(closedWindow).round().getId()));
             }
-            roundIds.add(fillRound(window, options.committedCount(), 0).getId());
+            rounds.add(fillRound(window, options.committedCount(), 0));
         }
-        for (int window = 0; window < roundIds.size(); window++) {
+        for (FilledRound filled : rounds) {
             checkOutcome(
-                    await(clients.getClient(OWNER, 0).awaitOutcome(roundIds.get(window))),
-                    window,
-                    options.committedCount());
+                    await(clients.getClient(OWNER, 0)
+                            .awaitOutcome(filled.round().getId())),
+                    filled);
         }
-        report.put("commitments", (long) options.committedCount() * roundIds.size())
+        report.put(
+                        "commitments",
+                        rounds.stream()
+                                .mapToLong(filled -> filled.devices().cardinality())
+                                .sum())
                 .put("commitment_ms", Latencies.toMillis(System.nanoTime() - startNanos));
         RequestPipeline.sendAll(
-                SAMPLED_DEVICE_COUNT, sample -> checkDay(sample * options.committedCount() / SAMPLED_DEVICE_COUNT));
+                SAMPLED_DEVICE_COUNT,
+                sample -> checkDay(sample * options.committedCount() / SAMPLED_DEVICE_COUNT, rounds));
     }
 
-    private CompletableFuture<?> checkDay(int device) {
+    private CompletableFuture<?> checkDay(int device, List<FilledRound> rounds) {
         return clients.getClient(OWNER, device)
                 .getResource(GetResourceRequest.newBuilder()
                         .setName(getDeviceName(device))
@@ -140,8 +153,9 @@ public final class FleetBenchmark implements AutoCloseable {
                         resource.getEscrowList().stream()
                                 .map(EscrowInterval::getCommittedKw)
                                 .toList(),
-                        IntStream.range(0, options.quarterHourCount())
-                                .mapToObj(window -> getKw(device, window))
+                        rounds.stream()
+                                .filter(filled -> filled.devices().get(device))
+                                .map(filled -> getKw(device, filled.window()))
                                 .toList()));
     }
 
@@ -165,9 +179,10 @@ public final class FleetBenchmark implements AutoCloseable {
                     agents.getConnectionCount(),
                     CONNECTION_COUNT,
                     index -> agents.getClient(OWNER, index).getStatus());
-            Round round = fillRound(window, count, 2 * setupTime.toMillis());
             ListEffectsRequest poll = createPoll().build();
-            List<CompletableFuture<Long>> delays = IntStream.range(0, count)
+            FilledRound filled = fillRound(window, count, 2 * setupTime.toMillis());
+            Round round = filled.round();
+            List<CompletableFuture<Long>> delays = filled.devices().stream()
                     .mapToObj(device -> awaitEffect(
                             agents.getClient(OWNER, device).withToken(secrets.get(device)),
                             poll,
@@ -175,29 +190,33 @@ public final class FleetBenchmark implements AutoCloseable {
                             window,
                             device))
                     .toList();
-            if (getNanosSinceDeadline(round) > 0) {
-                throw new IllegalStateException("the polls of " + count + " agents were not sent before the deadline");
-            }
+            report.put("polls_sent_before_deadline", getNanosSinceDeadline(round) < 0);
             new Latencies(delays.stream().mapToLong(TrothClient::await))
-                    .writeTo(report.put("waiting_agents", count), "deadline_to_agent");
+                    .writeTo(report.put("waiting_agents", delays.size()), "deadline_to_agent");
         }
     }
 
     private void clearLargeRound() {
         int window = options.quarterHourCount() + 1;
-        int lastDevice = options.roundSize() - 1;
         TrothClient owner = clients.getClient(OWNER, 0);
-        Round round = fillRound(window, options.roundSize(), 0);
+        ListEffectsRequest.Builder poll = createPoll();
+        FilledRound filled = fillRound(window, options.roundSize(), 0);
+        Round round = filled.round();
+        report.put("round_pledges", filled.devices().cardinality());
+        if (filled.devices().isEmpty()) {
+            return;
+        }
+        int lastDevice = filled.devices().length() - 1;
         CompletableFuture<Long> effectDelay = owner.awaitOutcome(round.getId()).thenApply(outcome -> {
             long delayNanos = getNanosSinceDeadline(round);
-            checkOutcome(outcome, window, options.roundSize());
+            checkOutcome(outcome, filled);
             return delayNanos;
         });
-        CompletableFuture<Long> feedDelay = awaitEffect(
-                owner, createPoll().setResource(getDeviceId(lastDevice)).build(), round, window, lastDevice);
-        probeAround(round.getTerms().getDeadlineMillis(), window + 1).writeTo(report, "other_acknowledgement");
-        report.put("round_pledges", options.roundSize())
-                .put("deadline_to_effect_ms", Latencies.toMillis(await(effectDelay)))
+        CompletableFuture<Long> feedDelay =
+                awaitEffect(owner, poll.setResource(getDeviceId(lastDevice)).build(), round, window, lastDevice);
+        long probeMillis = Math.max(round.getTerms().getDeadlineMillis(), System.currentTimeMillis());
+        probeAround(probeMillis, window + 1).writeTo(report, "other_acknowledgement");
+        report.put("deadline_to_effect_ms", Latencies.toMillis(await(effectDelay)))
                 .put("deadline_to_feed_ms", Latencies.toMillis(await(feedDelay)));
     }
 
@@ -217,21 +236,28 @@ public final class FleetBenchmark implements AutoCloseable {
         return new Latencies(delays.stream().mapToLong(TrothClient::await));
     }
 
-    /** Opens a round, and returns it once the first {@code count} devices have pledged. */
-    private Round fillRound(int window, int count, long extraMillis) {
+    /** Opens a round, and returns it once the first {@code count} devices have an answer. */
+    private FilledRound fillRound(int window, int count, long extraMillis) {
         long openMillis = MIN_OPEN_MILLIS
                 + extraMillis
                 + Duration.ofNanos(2L * count * (pledgingNanos / pledgeCount)).toMillis();
         Round round = openRound(window, System.currentTimeMillis() + openMillis);
+        boolean[] isAccepted = new boolean[count];
         long nanos = RequestPipeline.sendAll(
-                        count, MAX_OUTSTANDING_PLEDGES, device -> submitPledge(round.getId(), window, device))
+                        count,
+                        MAX_OUTSTANDING_PLEDGES,
+                        device -> submitPledge(round.getId(), window, device)
+                                .thenAccept(accepted -> isAccepted[device] = accepted))
                 .toNanos();
+        BitSet devices = new BitSet(count);
+        IntStream.range(0, count).filter(device -> isAccepted[device]).forEach(devices::set);
         pledgingNanos += nanos;
         pledgeCount += count;
-        progress.accept("round " + (window + 1) + " has " + count + " pledges, at " + 1_000_000_000L * count / nanos
+        progress.accept("round " + (window + 1) + " has " + devices.cardinality() + " pledges and "
+                + (count - devices.cardinality()) + " late ones, at " + 1_000_000_000L * count / nanos
                 + " a second, and closes at "
                 + Instant.ofEpochMilli(round.getTerms().getDeadlineMillis()));
-        return round;
+        return new FilledRound(round, window, devices);
     }
 
     private Round openRound(int window, long deadlineMillis) {
@@ -248,7 +274,8 @@ public final class FleetBenchmark implements AutoCloseable {
                         .build()));
     }
 
-    private CompletableFuture<?> submitPledge(String roundId, int window, int device) {
+    /** The result is false if the pledge is refused as late. */
+    private CompletableFuture<Boolean> submitPledge(String roundId, int window, int device) {
         var request = SubmitPledgeRequest.newBuilder()
                 .setRoundId(roundId)
                 .setName(getDeviceName(device) + "-" + window)
@@ -256,11 +283,14 @@ public final class FleetBenchmark implements AutoCloseable {
                         .setResource(getDeviceId(device))
                         .setKw(getKw(device, window)))
                 .build();
-        return stream.submit(OWNER, device, request).thenAccept(response -> {
-            if (!response.isAccepted()) {
-                throw new IllegalStateException(
-                        "pledge " + request.getName() + " was not accepted: " + response.error());
+        return stream.submit(OWNER, device, request).thenApply(response -> {
+            ApiError error = response.error();
+            if (error != null && error.getCode() == ErrorCode.ERROR_CODE_DEADLINE_PASSED) {
+                lateCount.increment();
+            } else if (!response.isAccepted()) {
+                throw new IllegalStateException("pledge " + request.getName() + " was not accepted: " + error);
             }
+            return response.isAccepted();
         });
     }
 
@@ -294,12 +324,12 @@ public final class FleetBenchmark implements AutoCloseable {
         });
     }
 
-    private static void checkOutcome(Round round, int window, int count) {
+    private static void checkOutcome(Round round, FilledRound filled) {
         requireEqual(
                 "committed_kw of " + round.getId(),
                 round.getCommittedKw(),
-                IntStream.range(0, count)
-                        .mapToLong(device -> getKw(device, window))
+                filled.devices().stream()
+                        .mapToLong(device -> getKw(device, filled.window()))
                         .sum());
     }
 
