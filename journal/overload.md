@@ -77,3 +77,15 @@ No fix was attempted for these.
 | Unary pledges over HTTP/2 | A replica's busy connections divide 1,024 streams, with at least 256 each, and the rest wait at the client. Other calls, and pledges that have waited 1 to 2 s, add streams, up to 10,000 a connection |
 | Long polls of the round feed | A replica answers 2,000 a second, and the others collect updates meanwhile. Filters take turns |
 | JSON bodies above 8 KiB | One thread parses them, and tokens take turns |
+
+## A burst of connections
+
+A later run confirmed the cause. Clients with precomputed TLS hellos connected to one replica, while an established connection to it sent one pledge after another. Six replicas shared 4 cores with a build. One run each.
+
+| Slowest pledge / last first answer, ms | 900 clients, cold | 900 again | 4,000 |
+| --- | --- | --- | --- |
+| Unchanged. Without a burst, the slowest pledge took 123 | 1,493 / 3,837 | 457 / 1,623 | 1,596 / 9,859 |
+| `SocketLimiter` accepts nothing while 8 sockets wait for their event loop. A second cluster loaded the same cores | 408 / 4,164 | 541 / 11,222 | 191 / **no answer in 30 s** |
+
+Unchanged, every client was served, and the delay ended with the burst. The pacing shortened the first delay, but it is not merged: the last cell is unexplained.
+It may be a lost wake-up of the acceptor, a full listen backlog, or a starved client.

@@ -2,6 +2,7 @@ package dev.troth.node.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.proto.Event;
 import dev.troth.proto.RoundEvent;
@@ -12,6 +13,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,16 @@ class WarmupTest {
         assertThat(eventKinds).contains(RoundEvent.KindCase.ACTIVATION_APPLIED, RoundEvent.KindCase.READINESS_CHANGED);
     }
 
+    /** The warm-up runs beside the replica's own state machine, which would diverge and halt if the two shared mutable state. */
+    @Test
+    void concurrentMarketsProduceTheHeadersOfSequentialOnes() {
+        List<List<ByteString>> expected = List.of(listHeaders(1), listHeaders(2));
+
+        var other = CompletableFuture.supplyAsync(() -> listHeaders(2), task -> new Thread(task).start());
+
+        assertThat(List.of(listHeaders(1), other.join())).isEqualTo(expected);
+    }
+
     @Test
     void endsAfterTheBlockInWhichTheStateNeedsItsMemory() {
         var freeBytes = new AtomicLong(Warmup.MIN_FREE_HEAP_BYTES + 1);
@@ -82,5 +94,15 @@ class WarmupTest {
         }
 
         assertThat(sleepsMillis).containsExactly(0L, 50L, 1_000L, 0L);
+    }
+
+    private static List<ByteString> listHeaders(long seed) {
+        List<ByteString> headers = new ArrayList<>();
+        new SyntheticMarket(
+                        1_800_000_000_000L,
+                        new SplittableRandom(seed),
+                        block -> headers.add(block.sealed().getHeaderBytes()))
+                .clearRounds(100);
+        return headers;
     }
 }
