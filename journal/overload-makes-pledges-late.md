@@ -61,3 +61,36 @@ One round's evaluation, and its outcome at an owner, still take one block each. 
 - Inputs beyond 1 MiB in one stall still wait for its end.
 
 Splitting the home's evaluation needs a solver whose intermediate state a checkpoint can store. It was not built.
+
+## Fixed: pledges that waited at the home during a common deadline
+
+A model that [profiled 12,500 rounds at one deadline](where-the-time-goes.md) saw 268 timely pledges refused as late. A temporary build logged each offer's arrival at the home's leader, each refusal, and why the leader
+proposed no block. Three organizations of 3 and the driver ran `bench aligned --grid --rate 556 --aligned-rounds 12500 --round-size 3 --preload-rate 1000 --ramp 10` on 4 cores of a shared machine.
+
+| Where the deadline passed, preloaded and warm-up pledges included | Pledges |
+| --- | --- |
+| The owner had logged the pledge, but its offer had not reached the home. The owners' execution was up to 10 s behind | 1,967 |
+| Before the owner logged it, or the owner was the home | 144 |
+| **In the queue of the home's leader** | 152, of which 113 waited for 150 to 984 ms |
+
+The blocks behind a stall had four gaps:
+
+| Gap | Fix | Test in `LongBlockTest` |
+| --- | --- | --- |
+| The deadline's own messages used up the 1 MiB. In a heavier run, a leader proposed nothing for 4 s | Only commands and offers count toward it. All messages together may take 8 MiB | `acceptsThePledgesThatReachAStalledHomeBehindOtherMessages` |
+| None was proposed if the leader had executed everything, and waited for a follower's signature | An input gets a block 250 ms after the last one, whichever replica lags | `acceptsThePledgesThatReachAHomeWhoseFollowersAreStalled` |
+| None was proposed while the leader worked off earlier ones, each in less than 100 ms | The same | None of its own |
+| They ended after 10 s, and a large checkpoint stalls for 20 s | 40 more follow at 500 ms | `acceptsThePledgesThatReachABusyHomeLateInAStallOf25Seconds` |
+
+The three tests fail without the fix. No rule changes.
+
+**A first version** proposed a block every 50 ms under any lag. Its three runs had 66, 72 and 97 refusals in the home's queue. In the last two, 5 and 39 of those had waited over 150 ms.
+But they had 4,289, 3,129 and 4,349 late pledges in all, against 2,126 before. Two shared their cores with a build or a test. The third had a third fewer blocks a second even before its first stall, on a busier host.
+So they do not show that the version was worse, but small blocks do cost throughput under saturation. The final version therefore keeps 50 ms for a stalled leader, and adds at most four blocks a second otherwise.
+**It was not measured on real processes.**
+
+**Cost.** Up to 8 MiB and 240 blocks can be logged ahead of execution, where it was 1 MiB and 200. A later command waits behind them.
+
+**What remains.** Most late pledges waited for their owner, which sends an offer only once it has executed and certified every earlier block. With 0.44 cores a replica, that is a lack of CPU time, and it ends with the backlog.
+A pledge can still become late at its home within one interval, beyond 1 MiB of pledges or 30 s in one stall, or while the log commits nothing.
+Stamping a block with the arrival time of its oldest input would need no bound, but would also accept that block's later pledges after their deadline. It was not built.

@@ -151,7 +151,15 @@ Times are p50 / p90 / p99 in ms. One combination's p99 varied between 160 and 54
 - Without autogroups, both p99s were the best of the four runs. That is one run, so it proves nothing yet. Starting a host's replicas in one session would need no setting.
 - **50,000 rounds:** half of the homes' outcomes were seen within 8.7 s, but for over half of the rounds some participant had reported nothing when the driver gave up after 38 s. All 210 replicas still ran.
   The cause was not examined, and no test reproduces it.
-- **One replica of the second organization exited** during the second steady run. The next start deleted its log. A later series should keep every log.
+- **One replica of the second organization exited** during the second steady run. The next start deleted its log. A later series should keep every log. [A search for the cause](exit-during-the-warm-up.md) found none.
 - **A mistake:** the lead of 11/8 also changed the blocks of rules versions 2 and 3, so released logs failed to replay. `ReleasedOutputTest` shows that, but my run had timed out before it. Commit bd376240 keeps 9/8 for them.
 
 [closing-trace.md](closing-trace.md) has the figures of 0.1.0 and 0.2.0, on 560 cores.
+
+## 50,000 rounds on one machine
+
+The run above ended because its driver gave up. Two organizations of 3 with 2 GB heaps later ran `bench aligned --rate 50 --aligned-rounds 50000 --round-size 2 --drain-seconds 400`, on 4 cores that a build and a second cluster shared.
+All 50,000 rounds ended at every participant, the last after 48.8 s: 36,289 finalized and 13,711 aborted. No replica exited or logged an error. Of 534 other pledges, 98 were late. Only 2 of those were in the home's queue at their deadline, and the others had not left or not arrived from their owner.
+
+So at this size the delay is a limit of capacity, and no hang. Sixty organizations were not run again. The history checker accepted every outcome and effect, but reported 29,397 warnings as late, and
+about 600 in runs of 12,500 rounds. Warnings share a budget of work in each block, which is the probable cause. That was not traced.

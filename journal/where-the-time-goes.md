@@ -31,7 +31,7 @@ with the driver, without any network delay. Their 1 GB heaps took 78 of its 125 
   That interval saves CPU, of which the fold needs only 7%. The compilers take 45%, two minutes after the start, and the network's threads 36%.
 - **The common deadline waits for cores.** Six threads waited for each one that ran, and the compilers took 46% of the CPU. Its last effect came after 24 times the limit.
 - **The last organization had more work and no more CPU.** It had five times the effects of the smallest, and 1.45 cores against 1.14: Linux shares the machine equally among the replicas.
-  In 9.5 s, each of its folds ran for 0.6 s and waited 3.2 s for a core. Its backlog delayed its other pledges, which were the slowest ones, and probably the steady rounds for which all organizations then waited. That was not traced.
+  In 9.5 s, each of its folds ran for 0.6 s and waited 3.2 s for a core. Its backlog delayed its other pledges, which were the slowest ones, and probably the steady rounds for which all organizations then waited. [A later run](overload-makes-pledges-late.md#fixed-pledges-that-waited-at-the-home-during-a-common-deadline) traced the late pledges.
 
 The compilers' share and the equal sharing belong to this set-up: cold replicas on one machine. So the table does not say what limits warm replicas on machines of their own, and no change was made because of it.
 The next run should have the warm-up, and one machine for each busy replica.

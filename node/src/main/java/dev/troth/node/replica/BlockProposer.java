@@ -367,11 +367,11 @@ final class BlockProposer {
                 && log.getStatus().committedHeight() <= last.height();
     }
 
-    /** Only execution may lag: if the log or the certificates do, further blocks would add to their load. */
+    /** The execution of any replica may lag. If the log does, further blocks would only add to its load. */
     private boolean isStallBlockDue(Leadership current, long nowNanos) {
         Sealed last = sealed;
-        return current.stallPacer.isDue(nowNanos, last.timeNanos())
-                && last.height() < current.proposedHeight
+        long stallNanos = last.height() < current.proposedHeight ? nowNanos - last.timeNanos() : 0;
+        return current.stallPacer.isDue(nowNanos - current.proposedNanos, stallNanos)
                 && log.getStatus().committedHeight() >= current.proposedHeight
                 && getLastRules(current).has(Feature.STALL_BLOCKS)
                 && hasInputs(current);
@@ -488,7 +488,7 @@ final class BlockProposer {
         long payloadBytes = commandBytes + countMessageBytes(withoutCommands);
         current.checkpointPacer.addPayload(payloadBytes);
         if (behindStall) {
-            current.stallPacer.onProposed(nowNanos, current.proposedHeight, payloadBytes);
+            current.stallPacer.onProposed(current.proposedHeight, draft, payloadBytes);
         } else {
             current.pacer.onProposed(nowNanos, payloadBytes, full);
             current.rateLimiter.onProposed(nowNanos, withoutCommands.getSlicesList(), full);

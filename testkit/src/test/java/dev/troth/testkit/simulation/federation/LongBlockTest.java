@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One block takes seconds on every replica of an organization, as the closing of a very large round does. */
 class LongBlockTest extends AgentScenario {
     private static final int PLEDGE_COUNT = 15;
+    private static final Duration STALL_DURATION = Duration.ofMillis(4_500);
 
     @Override
     Profile getProfile() {
@@ -32,13 +33,58 @@ class LongBlockTest extends AgentScenario {
         SimulatedReplica replica = local ? home.findLeader() : getReplica(0);
         String resourceId = local ? "org-1:plant" : "org-2:plant";
 
-        submitDuringStall(home, replica, resourceId);
+        submitDuringStall(() -> stallExecution(home), replica, resourceId);
 
-        for (int index = 0; index < PLEDGE_COUNT; index++) {
-            assertThat(call(replica, submit(ROUND_ID, "p" + index, resourceId)).getStatus())
-                    .isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+        assertCommitted(replica, resourceId);
+    }
+
+    @Test
+    void acceptsThePledgesThatReachAHomeWhoseFollowersAreStalled() {
+        SimulatedReplica leader = home.findLeader();
+
+        submitDuringStall(
+                () -> home.getReplicas().stream()
+                        .filter(replica -> !replica.equals(leader))
+                        .forEach(replica -> replica.getMachine().stallThreads("fold"::equals, STALL_DURATION)),
+                getReplica(0),
+                "org-2:plant");
+
+        assertCommitted(getReplica(0), "org-2:plant");
+    }
+
+    /** The announcements have 1.5 MiB, and stand for the messages of a common deadline. */
+    @Test
+    void acceptsThePledgesThatReachAStalledHomeBehindOtherMessages() {
+        submitDuringStall(
+                () -> {
+                    stallExecution(home);
+                    SimulatedReplica leader = participant.findLeader();
+                    for (int index = 0; index < 12_000; index++) {
+                        var _ = send(leader, openRound("r%063d".formatted(index), 1, Duration.ofHours(1)));
+                    }
+                },
+                getReplica(0),
+                "org-2:plant");
+
+        assertCommitted(getReplica(0), "org-2:plant");
+    }
+
+    /** A very large checkpoint stalls the seal stage for that long. */
+    @Test
+    void acceptsThePledgesThatReachABusyHomeLateInAStallOf25Seconds() {
+        call(home.findLeader(), putResource("plant"));
+        openRound(Duration.ofSeconds(22));
+        simulation.runFor(Duration.ofSeconds(1));
+        SimulatedReplica leader = home.findLeader();
+        home.getMachines().forEach(machine -> machine.stallThreads("seal"::equals, Duration.ofSeconds(25)));
+        for (int index = 0; index < 360; index++) {
+            var _ = send(leader, putResource("filler-" + index));
+            simulation.runFor(Duration.ofMillis(50));
         }
-        assertThat(readRound().getCommittedKw()).isEqualTo(PLEDGE_COUNT);
+
+        submitPledges(leader, "org-1:plant");
+
+        assertCommitted(leader, "org-1:plant");
     }
 
     @Test
@@ -89,7 +135,7 @@ class LongBlockTest extends AgentScenario {
     @Test
     @Tag("known-issue")
     void refusesThePledgesOfAStalledOwnerAsLate() {
-        submitDuringStall(participant, getReplica(0), "org-2:plant");
+        submitDuringStall(() -> stallExecution(participant), getReplica(0), "org-2:plant");
 
         assertRefused(getReplica(0), submit("p0"), ErrorCode.ERROR_CODE_DEADLINE_PASSED);
     }
@@ -148,10 +194,14 @@ class LongBlockTest extends AgentScenario {
     }
 
     /** The round's deadline is 1 s after the last pledge, and 2 s before the stall ends. */
-    private void submitDuringStall(SimulatedOrganization stalled, SimulatedReplica replica, String resourceId) {
+    private void submitDuringStall(Runnable beginStall, SimulatedReplica replica, String resourceId) {
         openRound(Duration.ofMillis(4_500));
         simulation.runFor(Duration.ofSeconds(2));
-        stallExecution(stalled);
+        beginStall.run();
+        submitPledges(replica, resourceId);
+    }
+
+    private void submitPledges(SimulatedReplica replica, String resourceId) {
         for (int index = 0; index < PLEDGE_COUNT; index++) {
             var _ = send(replica, submit(ROUND_ID, "p" + index, resourceId));
             simulation.runFor(Duration.ofMillis(100));
@@ -159,7 +209,15 @@ class LongBlockTest extends AgentScenario {
         simulation.runFor(Duration.ofSeconds(10));
     }
 
+    private void assertCommitted(SimulatedReplica replica, String resourceId) {
+        for (int index = 0; index < PLEDGE_COUNT; index++) {
+            assertThat(call(replica, submit(ROUND_ID, "p" + index, resourceId)).getStatus())
+                    .isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
+        }
+        assertThat(readRound().getCommittedKw()).isEqualTo(PLEDGE_COUNT);
+    }
+
     private static void stallExecution(SimulatedOrganization organization) {
-        organization.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, Duration.ofMillis(4_500)));
+        organization.getMachines().forEach(machine -> machine.stallThreads("fold"::equals, STALL_DURATION));
     }
 }
