@@ -26,3 +26,5 @@ The process script passed in 1 of 2 runs. In the other, ten restarts never made 
 16 minutes, while it adopted 15 newer ones from the leader. The only copy of the lost blocks then stays on its disk until it leads.
 
 **Failed attempt.** Each adoption restarts the 10 minutes, even that of a newer segment. Restarting them only for an awaited segment changed nothing, so that is not the whole cause.
+
+`StoreScrubTest.uploadsNoLostSegmentFromARestoredFollower` is the expected failure.

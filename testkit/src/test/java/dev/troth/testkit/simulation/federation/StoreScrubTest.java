@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A scrub passes only if each of two distinct stores has every offloaded segment. */
@@ -38,6 +39,36 @@ class StoreScrubTest extends OffloadScenario {
     void adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost() {
         SimulatedReplica restored = participant.findLeader();
         ArchivedBlock expected = restored.getHistory().readBlock(2);
+        restoreBackupBesideEmptyStores(restored);
+        simulation.runUntil("it has uploaded", () -> restored.getHistory().isOffloaded(1), Duration.ofMinutes(11));
+
+        participant.getReplicas().forEach(this::scrubArchive);
+        simulation.runFor(Duration.ofSeconds(15));
+
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            ArchiveStatus status = scrubArchive(replica);
+            assertThat(status.getStoreError()).isEmpty();
+            assertThat(status.getScrubComplete()).isTrue();
+            assertThat(replica.getHistory().readBlock(2).getBlock()).isEqualTo(expected.getBlock());
+        }
+    }
+
+    /** Passes while a follower misses its upload after 10 minutes. See journal/restored-segment-not-adopted.md. */
+    @Test
+    @Tag("known-issue")
+    void uploadsNoLostSegmentFromARestoredFollower() {
+        // It restarts last, so another replica leads.
+        SimulatedReplica restored = getReplica(2);
+        restoreBackupBesideEmptyStores(restored);
+
+        simulation.runFor(Duration.ofMinutes(11));
+
+        assertThat(participant.findLeader()).isNotEqualTo(restored);
+        assertThat(listFiles(restored, ".manifest")).isNotEmpty();
+        assertThat(restored.getHistory().isOffloaded(1)).isFalse();
+    }
+
+    private void restoreBackupBesideEmptyStores(SimulatedReplica restored) {
         List<ArchivedBlock> backup = LongStream.rangeClosed(1, participant.getCertifiedHeight())
                 .mapToObj(restored.getHistory()::readBlock)
                 .toList();
@@ -53,17 +84,6 @@ class StoreScrubTest extends OffloadScenario {
         restart.run();
         waitUntilReady(participant);
         restartReplicas();
-        simulation.runUntil("it has uploaded", () -> restored.getHistory().isOffloaded(1), Duration.ofMinutes(11));
-
-        participant.getReplicas().forEach(this::scrubArchive);
-        simulation.runFor(Duration.ofSeconds(15));
-
-        for (SimulatedReplica replica : participant.getReplicas()) {
-            ArchiveStatus status = scrubArchive(replica);
-            assertThat(status.getStoreError()).isEmpty();
-            assertThat(status.getScrubComplete()).isTrue();
-            assertThat(replica.getHistory().readBlock(2).getBlock()).isEqualTo(expected.getBlock());
-        }
     }
 
     @Test
