@@ -65,4 +65,17 @@ An expiry now counts only if the organization accepted it and answered before th
 `ClientEffectLogTest` and `declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired` fail without that. The in-memory log had hidden both bugs: it refuses no expiry, and knew each one before its first snapshot.
 
 Argued cost: a refused expiry is sent again at each check, and a decline that is due at a start waits for the next check, at most 15 s.
-The read omits effects that ended over a day ago, so an adapter that is down for that long still sends that decline.
+
+## An old effect was declined despite its expiry
+
+The model that fixed the previous bug noted this case, and another reproduced it on real processes whose clocks it moved 3 days ahead with libfaketime.
+The adapter was down from after an expiry until then. At its start it declined the effect, which a stored `optOut` may have covered.
+
+**Cause.** The adapter learned of an expiry only from its own timely request or from a snapshot. A snapshot omits the effects that ended before the previous UTC day, and does not read an ended effect's pledge again.
+By the code, an expiry that was applied just before the end, but whose response was late or lost, led to the same decline.
+
+**Fix.** Before it declines an ended effect in doubt, the adapter reads its pledge, and drops the doubt if the acknowledgement has expired.
+
+**Tests.** `declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired` also restarts after 3 days, and fails without the fix. The in-memory log had hidden the bug, because it knew the expiry of an effect that its snapshot omitted.
+
+Argued cost: one read for each such decline. The response has a receipt, so while the pledge's block is in an unreachable history store, that VEN's requests get status 503.

@@ -287,6 +287,25 @@ final class ClientEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean readAcknowledgementExpired(CertifiedEffect effect) {
+        try {
+            return await(client.withoutReceiptVerification()
+                            .getPledge(createPledgeRequest(effect).build()))
+                    .getAcknowledgementExpired();
+        } catch (ApiException e) {
+            // A site recovery may have lost the pledge.
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static GetPledgeRequest.Builder createPledgeRequest(CertifiedEffect effect) {
+        return GetPledgeRequest.newBuilder().setRoundId(effect.roundId()).setName(Identifiers.getName(effect.id()));
+    }
+
+    @Override
     public void expireAcknowledgement(CertifiedEffect effect) {
         String effectId = effect.id();
         if (responsesById.get(effectId) != EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED
@@ -483,9 +502,7 @@ final class ClientEffectLog implements EffectLog {
             if (mayChange || uncheckedProductIds.contains(effect.id())) {
                 pledgesById.put(
                         effect.id(),
-                        unverifiedClient.getPledge(GetPledgeRequest.newBuilder()
-                                .setRoundId(effect.roundId())
-                                .setName(Identifiers.getName(effect.id()))
+                        unverifiedClient.getPledge(createPledgeRequest(effect)
                                 .setWithProduct(uncheckedProductIds.contains(effect.id()))
                                 .build()));
             }

@@ -81,6 +81,12 @@ interface EffectLog {
 
     boolean hasExpiredAcknowledgement(String effectId);
 
+    /**
+     * Reads from the effect's pledge whether its acknowledgement has expired. Unlike {@link #hasExpiredAcknowledgement}, it
+     * covers an effect that is too old for a snapshot, and an expiry whose response was late or lost.
+     */
+    boolean readAcknowledgementExpired(CertifiedEffect effect);
+
     /** Writes nothing if the last snapshot had this response already, unless it is an expired acknowledgement. */
     void recordResponse(String effectId, EffectResponse response, String reason);
 

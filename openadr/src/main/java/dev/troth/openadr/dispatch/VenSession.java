@@ -430,7 +430,11 @@ public final class VenSession {
             return;
         }
         Confirmations.DueEffects due = listDueEffects();
-        declineEffects(due.toDecline(), ResponseReasons.UNCONFIRMED);
+        // Snapshots do not refresh the pledge of an ended effect, and omit an old one.
+        List<CertifiedEffect> effectsToDecline = due.toDecline().stream()
+                .filter(effect -> effect.end().isAfter(now) || !log.readAcknowledgementExpired(effect))
+                .toList();
+        declineEffects(effectsToDecline, ResponseReasons.UNCONFIRMED);
         synchronized (this) {
             confirmations.removeEffects(due.toDecline());
             storeState();

@@ -8,6 +8,7 @@ import dev.troth.client.TrothClient;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
@@ -29,6 +30,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ class ClientEffectLogTest {
 
     private volatile Instant time = EFFECT.start();
     private volatile boolean isAgent = true;
+    private volatile Map<String, Pledge> pledgesByName = Map.of();
     private Server server;
     private TrothClient client;
     private ClientEffectLog log;
@@ -64,13 +67,27 @@ class ClientEffectLogTest {
                         .build());
                 response.onCompleted();
             } else {
-                var trailers = new Metadata();
-                trailers.put(
-                        Metadata.Key.of(
-                                "troth-error-bin", ProtoUtils.metadataMarshaller(ApiError.getDefaultInstance())),
-                        ApiErrors.create(ErrorCode.ERROR_CODE_PERMISSION_DENIED, "not an agent of own:pump"));
-                response.onError(Status.PERMISSION_DENIED.asRuntimeException(trailers));
+                sendError(response, Status.PERMISSION_DENIED, ErrorCode.ERROR_CODE_PERMISSION_DENIED);
             }
+        }
+
+        @Override
+        public void getPledge(GetPledgeRequest request, StreamObserver<Pledge> response) {
+            Pledge pledge = pledgesByName.get(request.getName());
+            if (pledge != null && request.getRoundId().equals(EFFECT.roundId())) {
+                response.onNext(pledge);
+                response.onCompleted();
+            } else {
+                sendError(response, Status.NOT_FOUND, ErrorCode.ERROR_CODE_NOT_FOUND);
+            }
+        }
+
+        private static void sendError(StreamObserver<Pledge> response, Status status, ErrorCode code) {
+            var trailers = new Metadata();
+            trailers.put(
+                    Metadata.Key.of("troth-error-bin", ProtoUtils.metadataMarshaller(ApiError.getDefaultInstance())),
+                    ApiErrors.create(code, "scripted error"));
+            response.onError(status.asRuntimeException(trailers));
         }
     }
 
@@ -122,6 +139,21 @@ class ClientEffectLogTest {
         isAgent = true;
         log.expireAcknowledgement(EFFECT);
         assertThat(log.hasExpiredAcknowledgement(EFFECT.id())).isTrue();
+    }
+
+    @Test
+    void readsTheExpiryOfAnEffectThatNoSnapshotHas() {
+        pledgesByName =
+                Map.of("a", Pledge.newBuilder().setAcknowledgementExpired(true).build());
+        assertThat(log.readAcknowledgementExpired(EFFECT)).isTrue();
+
+        pledgesByName = Map.of("a", Pledge.getDefaultInstance());
+        assertThat(log.readAcknowledgementExpired(EFFECT)).isFalse();
+    }
+
+    @Test
+    void readsNoExpiryForALostPledge() {
+        assertThat(log.readAcknowledgementExpired(EFFECT)).isFalse();
     }
 
     @Test

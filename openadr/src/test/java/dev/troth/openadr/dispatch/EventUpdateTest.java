@@ -505,8 +505,9 @@ class EventUpdateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired(boolean hasExpired) {
+    @CsvSource({"false, 160", "true, 160", "false, 4500", "true, 4500"})
+    void declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired(
+            boolean hasExpired, long restartMinute) {
         log.addEffect("b", 10, 90, 150);
         answerEvent(pollCurrentEvent(), true);
         log.time = toInstant(100);
@@ -516,10 +517,11 @@ class EventUpdateTest {
         }
         assertThat(log.hasExpiredAcknowledgement("a")).isEqualTo(hasExpired);
 
-        log.time = toInstant(160);
+        log.time = toInstant(restartMinute);
+        log.expireEffects(EffectSnapshot.computeExpiryThreshold(log.time).getEpochSecond() / 60);
         log.hasSnapshot = false;
         session = createSession();
-        pollUntil(toInstant(161));
+        pollUntil(toInstant(restartMinute + 1));
 
         assertThat(log.isDeclined("a")).isEqualTo(!hasExpired);
     }

@@ -210,7 +210,7 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public boolean canExpireAcknowledgement(String effectId) {
-        return hasSnapshot && supportsExpiry;
+        return isInSnapshot(effectId) && supportsExpiry;
     }
 
     @Override
@@ -222,7 +222,16 @@ final class InMemoryEffectLog implements EffectLog {
 
     @Override
     public boolean hasExpiredAcknowledgement(String effectId) {
-        return hasSnapshot && expiredAcknowledgementIds.contains(effectId);
+        return isInSnapshot(effectId) && expiredAcknowledgementIds.contains(effectId);
+    }
+
+    @Override
+    public boolean readAcknowledgementExpired(CertifiedEffect effect) {
+        return expiredAcknowledgementIds.contains(effect.id());
+    }
+
+    private boolean isInSnapshot(String effectId) {
+        return hasSnapshot && effects.stream().anyMatch(effect -> effect.id().equals(effectId));
     }
 
     @Override
