@@ -40,3 +40,16 @@ A group whose own round trip is 6 s can need that long for one block.
 
 **Tests.** `UnavailableHomeTest.refusesNewPledgesWhileTheHomesLeaderCertifiesNothing`, `refusesNewPledgesWhileAMajorityOfTheHomeHasEmptyDisks` and `FaultyPeerTest.reportsBothSidesAsUnreachableWhileEverySliceIsRejected`
 failed without the fix. `UnavailableHomeTest.forwardsAPledgeToAHomeThatHasExecutedOneBlockFor14Seconds` guards the long block. None of this ran on real processes.
+
+## A narrow link counted as lost messages
+
+**Found by** a model that tested the fix above, before any release had it.
+
+**Symptom.** In the simulation, two healthy organizations on a link of 256 kbit/s reported each other as unreachable, and so refused new pledges. That lasted 9 s during one slice of 750 KB.
+It lasted over 70 s if only the leader's link was narrow, although a standby route had delivered everything in 2.5 s.
+
+**Cause.** Heartbeats wait behind fragments. The last one that had arrived was older than the cursor, so the sender seemed to lack messages. The cursor was constant, because one slice was incomplete or the fragments were duplicates.
+
+**Fix.** That case has its own timer, which any fragment restarts and which does not run during a transfer. A sender that lacks messages sends no fragments, so its detection takes no longer.
+
+**Tests.** `SlowRouteTest.keepsBothSidesReachableWhileOneSliceTakesOver15Seconds` and `keepsBothSidesReachableWhileTheActiveRouteDeliversDuplicates`. All four cases failed without the fix.

@@ -62,7 +62,11 @@ final class ReceivedStream {
     private final String sender;
     private final Inbox inbox;
     private final RouteSelector routes;
-    private final ReceptionStallTimer deliveryStall = new ReceptionStallTimer();
+    private final ReceptionStallTimer rejectionStall = new ReceptionStallTimer();
+    /** Any fragment restarts it, because newer heartbeats may be queued behind fragments, even duplicate ones. */
+    private final ReceptionStallTimer senderLagStall = new ReceptionStallTimer();
+
+    private long receivedFragmentCount;
     private long rejectionAgeMillis = REJECTION_EXPIRY_MILLIS;
     private InboundStream cursor;
     private long roundTripMillis;
@@ -139,7 +143,8 @@ final class ReceivedStream {
         updateMembers();
         routes.onTick(elapsedMillis);
         rejectionAgeMillis += elapsedMillis;
-        deliveryStall.onTick(elapsedMillis, cursor.getReceivedCount(), isRejectingBacklog() || isSenderBehind());
+        rejectionStall.onTick(elapsedMillis, cursor.getReceivedCount(), isRejectingBacklog());
+        senderLagStall.onTick(elapsedMillis, receivedFragmentCount, isSenderBehind());
         sendMissedKeyHistory(elapsedMillis);
         refusalAgeMillis += elapsedMillis;
         if (refusalAgeMillis >= KEY_HISTORY_INTERVAL_MILLIS) {
@@ -202,12 +207,14 @@ final class ReceivedStream {
     /** Replicas that have lost their disks hear each other, and so report that they are current. */
     private boolean isSenderBehind() {
         Subscription route = routes.getLastWorking();
-        return route != null && route.heartbeat.getSentCount() < cursor.getReceivedCount();
+        return route != null && !route.isTransferring() && route.heartbeat.getSentCount() < cursor.getReceivedCount();
     }
 
     /** Heartbeats are of no use while all slices are rejected, or while the sender lacks messages that it has sent. */
     Reachability getOneWayReachability() {
-        return deliveryStall.hasExpired() ? Reachability.REACHABILITY_UNREACHABLE : routes.getReachability();
+        return rejectionStall.hasExpired() || senderLagStall.hasExpired()
+                ? Reachability.REACHABILITY_UNREACHABLE
+                : routes.getReachability();
     }
 
     /** Also tests the opposite direction, because a sender that receives nothing answers no pledge. */
@@ -369,6 +376,7 @@ final class ReceivedStream {
         }
         long previousCount = cursor.getReceivedCount();
         Slice slice = subscription.appendFragment(fragment);
+        receivedFragmentCount++;
         routes.onFragmentReceived(subscription, fragment.getData().size());
         if (slice != null) {
             onSlice(subscription, slice);

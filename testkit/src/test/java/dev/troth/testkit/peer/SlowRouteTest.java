@@ -127,7 +127,6 @@ class SlowRouteTest {
     /** A retransmission, or a small congestion window, stalls a connection for one or two round trips. */
     @Test
     void keepsADistantPeerReachableThroughStalls() {
-        // The simulated connect timeout is fixed, and allows no round trip of 4 s.
         long roundTripMillis = 3_000;
         long stallMillis = 4_000;
         var federation = new ScriptedFederation(10, 2);
@@ -152,6 +151,42 @@ class SlowRouteTest {
         federation.network.isolate(sender.listMachines());
         federation.runForMillis(10 * roundTripMillis);
         assertThat(receiver.leader.streams.isReachable(sender.id)).isFalse();
+    }
+
+    /** The last heartbeat precedes the small slice, and the next one is queued behind the large slice. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsBothSidesReachableWhileOneSliceTakesOver15Seconds(boolean isRelayed) {
+        var federation = new ScriptedFederation(1, 3);
+        ScriptedGroup receiver = federation.groups.getFirst();
+        ScriptedGroup sender = federation.groups.get(1);
+        federation.network.limitBandwidth(receiver.listMachines(), 256_000);
+        federation.network.partition(sender.listMachines(), isRelayed ? receiver.listMachines() : List.of());
+        federation.runForMillis(10_000);
+
+        sender.sendMessage(receiver);
+        federation.runForMillis(5);
+        sender.sendBatch(receiver, 3, BATCH_BYTES, true);
+
+        assertMutuallyReachable(federation, sender, receiver);
+    }
+
+    /** The standby delivers the backlog, and the active route's heartbeats are queued behind its duplicates. */
+    @ParameterizedTest
+    @ValueSource(ints = {4_000, BATCH_BYTES})
+    void keepsBothSidesReachableWhileTheActiveRouteDeliversDuplicates(int batchBytes) {
+        var federation = new ScriptedFederation(1, 2);
+        ScriptedGroup receiver = federation.groups.getFirst();
+        ScriptedGroup sender = federation.groups.getLast();
+        federation.network.limitBandwidth(List.of(receiver.leader.machine), 256_000);
+        federation.runForMillis(10_000);
+
+        for (int index = 0; index < 4 * BATCH_BYTES / batchBytes; index++) {
+            sender.sendBatch(receiver, 1, batchBytes, true);
+            federation.runForMillis(2);
+        }
+
+        assertMutuallyReachable(federation, sender, receiver);
     }
 
     @Test
@@ -233,6 +268,20 @@ class SlowRouteTest {
         federation.network.heal();
 
         assertThat(federation.awaitDeliveryMillis(sender, receiver)).isLessThan(3_000);
+    }
+
+    private static void assertMutuallyReachable(
+            ScriptedFederation federation, ScriptedGroup sender, ScriptedGroup receiver) {
+        for (long millis = 0; millis < 40_000; millis += 500) {
+            federation.runForMillis(500);
+            assertThat(receiver.leader.streams.isReachable(sender.id))
+                    .as("millis=%d", millis)
+                    .isTrue();
+            assertThat(sender.leader.streams.isReachable(receiver.id))
+                    .as("millis=%d", millis)
+                    .isTrue();
+        }
+        assertThat(federation.awaitDeliveryMillis(sender, receiver)).isZero();
     }
 
     private static void stallArchive(ScriptedReplica replica, Duration duration) {
