@@ -52,6 +52,44 @@ class ExpiryAuditTest extends ScriptedHistory {
         assertThat(auditLogs(organizations).violations()).isEmpty();
     }
 
+    @Test
+    void acceptsANoticeThatWaitedForARenewal() throws VerificationException {
+        for (ScriptedOrganization organization : organizations) {
+            organization.start(getFederation(), timeMillis);
+            execute(organization, createResource("plant"));
+        }
+        Command.Builder round = createRound(ROUND_ID, 40, 10_000);
+        round.getOpenRoundBuilder().getTermsBuilder().setCapKw(40).setStandbyKw(30);
+        execute(a, round);
+        deliverMessages();
+        execute(b, createPledge(ROUND_ID, "line", createTerms("b:plant", 10)));
+        execute(b, createPledge(ROUND_ID, "tripped", createTerms("b:plant", 30)));
+        var standby = createTerms("c:plant", 30).setPricePerMwh(9).setStandby(true);
+        standby.getConditionBuilder().setRequiresPledge("b:line");
+        execute(c, createPledge(ROUND_ID, "standby", standby));
+        deliverMessages();
+        skipTo(10_000);
+        acknowledgeEffect();
+        execute(
+                b,
+                Command.newBuilder()
+                        .setRespondToEffect(RespondToEffectRequest.newBuilder()
+                                .setEffectId("b:tripped")
+                                .setResponse(EFFECT_RESPONSE_ACKNOWLEDGED)));
+        deliverMessages();
+        skipTo(2 * HOUR_MILLIS);
+
+        execute(b, DeliveryHistory.createDecline("b:tripped"));
+        deliverMessages();
+        skipTo(2 * HOUR_MILLIS + 500);
+        skipTo(2 * HOUR_MILLIS + 1_000);
+        acknowledgeEffect();
+        skipTo(2 * HOUR_MILLIS + 2_000);
+
+        assertThat(explainRound().getAssuredKw()).isEqualTo(10);
+        assertThat(auditLogs(organizations).violations()).isEmpty();
+    }
+
     private void acknowledgeEffect() {
         execute(
                 b,

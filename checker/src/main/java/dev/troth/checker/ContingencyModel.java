@@ -151,27 +151,35 @@ final class ContingencyModel {
                                 pledge.isCallable() && getTerms(pledge).hasCondition());
     }
 
-    /** Since version 5, a call may wait a bounded time for an owner whose answer could improve it. */
+    /** Since version 5, a call may wait a bounded time for an owner whose answer or renewal could improve it. */
     private boolean awaitsOverdueOwner(HomeModel home) {
         return round.blockVersion.includesVersion5()
                 && home.timeMillis < lossMillis + MAX_SILENCE_MILLIS
                 && round.pledges.stream().anyMatch(HomePledge::isCallable)
-                && round.pledges.stream()
-                        .anyMatch(pledge -> (pledge.isCallable() || (pledge.isCommitted() && !pledge.reported))
-                                && home.probes
-                                        .getEvidence(pledge.organizationId)
-                                        .getOverdue())
+                && (mayAwaitRenewal()
+                        || round.pledges.stream()
+                                .anyMatch(pledge -> (pledge.isCallable() || (pledge.isCommitted() && !pledge.reported))
+                                        && home.probes
+                                                .getEvidence(pledge.organizationId)
+                                                .getOverdue()))
                 && canCall(home.timeMillis)
                 && hasShortfall();
     }
 
-    /** Returns the definition of the next call, if no owner is silent or overdue and no effect is unsupportive. */
+    private boolean mayAwaitRenewal() {
+        return hasConditionalStandby()
+                && round.pledges.stream()
+                        .anyMatch(pledge ->
+                                round.isUnsupportive(pledge) && !round.retiredIds.contains(pledge.organizationId));
+    }
+
+    /** Returns the definition of the next call, if no owner is silent or overdue and no call can rest on an unsupportive effect. */
     private Optional<StandbyOracle> createOracle() {
         ClosingModel closing = round.closing;
         if (closing == null
                 || !round.blockVersion.includesVersion5()
                 || !findSilentOwnerIds().isEmpty()
-                || round.pledges.stream().anyMatch(round::isUnsupportive)
+                || (hasConditionalStandby() && round.pledges.stream().anyMatch(round::isUnsupportive))
                 || !findUnreachableOwnerIds().isEmpty()
                 || round.pledges.stream().anyMatch(pledge -> closing.isOverdue(pledge.organizationId))) {
             return Optional.empty();
@@ -184,7 +192,13 @@ final class ContingencyModel {
                 .mapToLong(pledge -> isExpected(pledge) ? pledge.committedKw : 0)
                 .toArray();
         return Optional.of(new StandbyOracle(
-                terms, solver.offers, solver.conditions, liveKw, expectedKw, solver.select(HomePledge::isCallable)));
+                terms,
+                solver.offers,
+                solver.conditions,
+                liveKw,
+                expectedKw,
+                solver.select(round::isUnsupportive),
+                solver.select(HomePledge::isCallable)));
     }
 
     private boolean isExactInstance() {

@@ -23,6 +23,7 @@ public final class StandbyOracle {
     private final ConditionOracle conditions;
     private final long[] liveKw;
     private final long[] expectedKw;
+    private final BitSet unsupportive;
     /** The most expensive first. */
     private final int[] callable;
 
@@ -41,6 +42,7 @@ public final class StandbyOracle {
     /**
      * @param liveKw the effects that count toward {@code max_kw} if their conditions hold
      * @param expectedKw those of them that count toward the target
+     * @param unsupportive the effects on which no called condition may rest
      */
     public StandbyOracle(
             RoundTerms terms,
@@ -48,6 +50,7 @@ public final class StandbyOracle {
             Map<String, Integer> indexesById,
             long[] liveKw,
             long[] expectedKw,
+            BitSet unsupportive,
             BitSet callable) {
         this(
                 terms,
@@ -55,6 +58,7 @@ public final class StandbyOracle {
                 new ConditionOracle(terms, new RulesVersion(5), offers, indexesById),
                 liveKw,
                 expectedKw,
+                unsupportive,
                 callable);
     }
 
@@ -64,7 +68,9 @@ public final class StandbyOracle {
             ConditionOracle conditions,
             long[] liveKw,
             long[] expectedKw,
+            BitSet unsupportive,
             BitSet callable) {
+        this.unsupportive = unsupportive;
         this.terms = terms;
         this.offers = offers;
         this.conditions = conditions;
@@ -90,6 +96,8 @@ public final class StandbyOracle {
         long[] uncalledKw = solveWith(expectedKw, new long[offers.size()]);
         long[] fullKw = new long[offers.size()];
         Arrays.stream(callable).forEach(index -> fullKw[index] = getTerms(index).getKw());
+        long[] supportedKw = solveSupported(expectedKw, fullKw);
+        Arrays.stream(callable).forEach(index -> fullKw[index] = supportedKw[index]);
         long[] restoredKw = solveWith(expectedKw, fullKw);
         restorable = IntStream.range(0, offers.size())
                 .filter(index -> expectedKw[index] > 0 && conditions.addsToTotal(index))
@@ -149,7 +157,7 @@ public final class StandbyOracle {
             long rank = displacedMask == 0
                     ? 2 * rankCall(holdingKw) + 1
                     : 2 * Math.min(sumKw(holdingKw), terms.getTargetKw());
-            if (rank > bestRank && Arrays.stream(callable).allMatch(index -> holdingKw[index] == callKw[index])) {
+            if (rank > bestRank && isSupported(removeDisplaced(expectedKw, displacedMask), callKw)) {
                 long remainingKw = sumKw(solveWith(removeDisplaced(liveKw, displacedMask), callKw));
                 if (terms.getMaxKw() == 0 || remainingKw <= terms.getMaxKw()) {
                     bestRank = rank;
@@ -158,6 +166,17 @@ public final class StandbyOracle {
                 }
             }
         }
+    }
+
+    private boolean isSupported(long[] baseKw, long[] callKw) {
+        long[] supportedKw = solveSupported(baseKw, callKw);
+        return Arrays.stream(callable).allMatch(index -> supportedKw[index] == callKw[index]);
+    }
+
+    private long[] solveSupported(long[] baseKw, long[] callKw) {
+        long[] supportiveKw = baseKw.clone();
+        unsupportive.stream().forEach(index -> supportiveKw[index] = 0);
+        return solveWith(supportiveKw, callKw);
     }
 
     private long[] removeDisplaced(long[] amountsKw, int displacedMask) {

@@ -75,6 +75,9 @@ final class HomeRound {
     /** The retained pledges that are not called, released or declined. */
     private final Set<String> callableIds = new HashSet<>();
 
+    /** The undeclined pledges whose acknowledgement has expired and is not renewed. */
+    private final Set<String> expiredIds = new HashSet<>();
+
     /** The block time of the last event that can have cancelled or silenced an effect. */
     private long lossMillis;
 
@@ -86,7 +89,7 @@ final class HomeRound {
     }
 
     /**
-     * Returns whether a call, and so a notice, can be waiting for the answer to a probe after the last block of {@code probes}.
+     * Returns whether a call, and so a notice, can be waiting for a probe's answer or a renewal after the last block of {@code probes}.
      *
      * @param retiredIds the organizations whose probes the home discards, although it awaits their answers
      */
@@ -102,7 +105,9 @@ final class HomeRound {
                         .anyMatch(id -> probes.mayBecomeFresh(id) || retiredIds.contains(id))
                 || (hasStandbySearch
                         && probes.getTimeMillis() < lossMillis + AcknowledgementTimeout.MAX_MILLIS
-                        && audience.stream().anyMatch(id -> probes.mayBeOverdue(id) || retiredIds.contains(id)));
+                        && ((hasConditionalStandby && !expiredIds.isEmpty())
+                                || audience.stream()
+                                        .anyMatch(id -> probes.mayBeOverdue(id) || retiredIds.contains(id))));
     }
 
     /** Returns whether {@code event}, which was applied, can have made a notice due. */
@@ -150,6 +155,11 @@ final class HomeRound {
         } else if (EffectResponses.isCancelling(event.getEffectReported().getResponse())) {
             cancellationHeights.put(getPledgeId(event.getEffectReported().getNumber()), height);
             callableIds.remove(getPledgeId(event.getEffectReported().getNumber()));
+            expiredIds.remove(getPledgeId(event.getEffectReported().getNumber()));
+        } else if (event.getValidityReported().getExpired()) {
+            expiredIds.add(getPledgeId(event.getValidityReported().getNumber()));
+        } else if (event.hasValidityReported()) {
+            expiredIds.remove(getPledgeId(event.getValidityReported().getNumber()));
         } else if (event.hasNoticeSent()) {
             Notice notice = event.getNoticeSent();
             notices.add(new SentNotice(

@@ -182,9 +182,13 @@ final class ContingencyRules {
             // A call that misses required_kw could leave too little of max_kw for the overdue owners.
             call = call == null || mayStandDown ? callOfAll : call;
         }
-        if (!unsupportiveOwners.isEmpty() && home.nowMillis() < getOverdueWaitEndMillis()) {
-            // A call, a notice and a stand-down are final, so they wait if an answer would allow a better call.
-            StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
+        BitSet expired = Objects.requireNonNull(round.findAssurance()).getExpired();
+        boolean mayAwaitRenewal = expired.intersects(live) && readsFreshness();
+        if ((!unsupportiveOwners.isEmpty() || mayAwaitRenewal) && home.nowMillis() < getOverdueWaitEndMillis()) {
+            // A call, a notice and a stand-down are final, so they wait if an answer or a renewal would allow a better
+            // call.
+            StandbyCall callIfAnswered =
+                    selectCall(committed, live, new BitSet(0), new BitSet(0), /* expired= */ new BitSet(0));
             long currentKw = call == null ? remainingKw : call.getRemainingKw();
             long holdingKw = call == null ? remainingKw : computeHoldingKw(call);
             awaitsOwners = callIfAnswered != null
@@ -321,13 +325,24 @@ final class ContingencyRules {
                 AcknowledgementTimeout.MAX_MILLIS);
     }
 
+    private @Nullable StandbyCall selectCall(
+            Selection committed, BitSet live, BitSet omittedOwners, BitSet unsupportiveOwners) {
+        return selectCall(
+                committed,
+                live,
+                omittedOwners,
+                unsupportiveOwners,
+                Objects.requireNonNull(round.findAssurance()).getExpired());
+    }
+
     /**
      * A silent effect does not count toward the target. It counts toward {@code max_kw}, because its plant may act.
      *
      * @param unsupportiveOwners the owners on whose unreported pledges no other owner's call may rest
+     * @param expired the pledges whose acknowledgement counts as expired
      */
     private @Nullable StandbyCall selectCall(
-            Selection committed, BitSet live, BitSet omittedOwners, BitSet unsupportiveOwners) {
+            Selection committed, BitSet live, BitSet omittedOwners, BitSet unsupportiveOwners, BitSet expired) {
         BitSet expected = PledgeSets.subtract(
                 live, PledgeSets.unite(state.getSilent(), round.getSettlement().getDeferred()));
         long holdingKw = committed.getTotalKw(committed.solve(expected));
@@ -339,7 +354,7 @@ final class ContingencyRules {
         StandbyOrder standby = solver.createStandbyOrder();
         BitSet silentOwners = findSilentOwners();
         BitSet unreported = unsupportiveOwners.isEmpty() ? new BitSet(0) : selectUnreported();
-        BitSet unassured = PledgeSets.intersect(expected, selectUnassuredSupport());
+        BitSet unassured = PledgeSets.intersect(expected, selectUnassuredSupport(expired));
         Stream<BitSet> ownerPledges = PledgeSets.unite(silentOwners, unsupportiveOwners).stream()
                 .mapToObj(ownerIndex -> {
                     BitSet own = PledgeSets.subtract(pledges.selectByOwner(owner -> owner == ownerIndex), unassured);
@@ -372,9 +387,9 @@ final class ContingencyRules {
     }
 
     /** Returns the pledges that count toward the target, but on which no call may rest: their declines would not arrive. */
-    private BitSet selectUnassuredSupport() {
+    private BitSet selectUnassuredSupport(BitSet expired) {
         return PledgeSets.unite(
-                Objects.requireNonNull(round.findAssurance()).getExpired(),
+                expired,
                 home.blockRules().has(Feature.UNSUPPORTIVE_RETIRED_OWNERS)
                         ? round.getPledges().selectByOwner(round::isOwnerRetired)
                         : new BitSet(0));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StandbySelectionTest {
@@ -22,6 +23,18 @@ class StandbySelectionTest {
                         .parallel()
                         .filter(seed -> departsFromOracle(seed, /* usesVersion4= */ false)))
                 .isEmpty();
+    }
+
+    /**
+     * Expected failure: the search tests the support of a call only after it has lowered the amounts. In seed 21828, 5 kW of
+     * standby meet their own {@code total_at_least_kw} and restore the target, but the search rejects 4 kW and calls nothing.
+     */
+    @Test
+    @Tag("known-issue")
+    void missesACallWhoseSupportNeedsALargerAmountBesideAnUnsupportiveEffect() {
+        assertThat(LongStream.of(1_821, 17_907, 21_828))
+                .noneMatch(seed -> departsFromOracle(seed, /* usesVersion4= */ false))
+                .allMatch(seed -> departsFromOracle(seed, /* usesVersion4= */ false, /* hasUnsupportive= */ true));
     }
 
     @Test
@@ -37,8 +50,12 @@ class StandbySelectionTest {
         assertThat(round.countStandbySteps()).isLessThan(1_000_000);
     }
 
-    /** A random part of a round is committed, of which some effects are declined or silent. The rest is on standby. */
     private static boolean departsFromOracle(long seed, boolean usesVersion4) {
+        return departsFromOracle(seed, usesVersion4, /* hasUnsupportive= */ false);
+    }
+
+    /** A random part of a round is committed, of which some effects are declined or silent. The rest is on standby. */
+    private static boolean departsFromOracle(long seed, boolean usesVersion4, boolean hasUnsupportive) {
         var round = new SmallRound(seed, 3, 9, 9);
         var random = new SplittableRandom(~seed);
         int count = round.offers.size();
@@ -53,13 +70,15 @@ class StandbySelectionTest {
                 solver.restoreSelection(count, index -> members.get(index) ? solver.getPledgedKw(index) : 0);
         BitSet live = PledgeSets.filter(members, _ -> random.nextInt(3) != 0);
         BitSet expected = PledgeSets.filter(live, _ -> random.nextInt(5) != 0);
+        BitSet unsupportive = PledgeSets.filter(expected, _ -> hasUnsupportive && random.nextInt(3) == 0);
         BitSet callable = PledgeSets.select(count, index -> !members.get(index) && solver.getCountedKw(index) > 0);
         if (usesVersion4 && committed.getTotalKw(committed.solve(expected)) >= round.terms.getTargetKw()) {
             return false;
         }
         StandbyOrder standby = solver.createStandbyOrder();
         int[] order = standby.sortByMerit(callable);
-        StandbySelection selection = solver.createStandbySelection(committed, live, expected, List.of());
+        StandbySelection selection = solver.createStandbySelection(
+                committed, live, expected, unsupportive.isEmpty() ? List.of() : List.of(unsupportive));
         Map<Integer, Long> call = usesVersion4
                 ? standby.selectCall(committed, live, expected, order, List.of(), round.terms)
                 : selection.selectCall(order);
@@ -71,6 +90,7 @@ class StandbySelectionTest {
                 round.mapIndexesById(),
                 listKw(round, live),
                 listKw(round, expected),
+                unsupportive,
                 callable);
         BitSet displaced = selection.getDisplaced();
         long maxKw = round.terms.getMaxKw() == 0 ? Long.MAX_VALUE : round.terms.getMaxKw();

@@ -14,10 +14,12 @@ import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_EXPIRED;
+import static dev.troth.proto.WarningReason.WARNING_REASON_CONDITION_AT_RISK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
+import dev.troth.proto.EffectNotice;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
@@ -71,6 +73,31 @@ class UnassuredSupportTest extends ContingencyScenario {
         assertThat(getPledge("west:conditional").getCalled()).isTrue();
     }
 
+    @Test
+    void cancelsNoDependentIfARenewalFollowsTheDecline() {
+        declineBesideAnExpiredAcknowledgement();
+        federation.runFor(2_000);
+
+        acknowledgeSupport(HOUR);
+        federation.runFor(1_000);
+
+        assertThat(getPledge("west:conditional").getCalled()).isTrue();
+        assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("home:plant");
+    }
+
+    @Test
+    void warnsTheDependentAndCancelsItAfterFiveSecondsWithoutARenewal() {
+        declineBesideAnExpiredAcknowledgement();
+        federation.runFor(500);
+        assertThat(federation.getOrganization("north").warnings.getLast().getReason())
+                .isEqualTo(WARNING_REASON_CONDITION_AT_RISK);
+
+        federation.runFor(4_700);
+
+        assertThat(getPledge("north:dependent").getConditionLost()).isTrue();
+        assertThat(getRound(ROUND).getCalledKw()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"home", "east"})
     void activatesADeferredEffectOnlyAfterARenewal(String ownerId) {
@@ -108,6 +135,27 @@ class UnassuredSupportTest extends ContingencyScenario {
         }
         federation.runUntil(DEADLINE + 1_000);
         respond(EFFECT_RESPONSE_ACKNOWLEDGED, "home:plant");
+    }
+
+    /** North's effect needs the whole target, and the only standby needs east's effect. */
+    private void declineBesideAnExpiredAcknowledgement() {
+        putResources(400, "home:plant", "west:plant", "north:plant");
+        putResource("east:line", createResourceTerms(400).setProduct("line"));
+        openRound(ROUND, createRoundTerms(800).setCapKw(800).setStandbyKw(400));
+        submitAccepted(ROUND, "plant", createFirm("home:plant", 400));
+        submitAccepted(
+                ROUND,
+                "dependent",
+                createFirm("north:plant", 400)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(800)));
+        submitAccepted(ROUND, "support", createFirm("east:line", 400));
+        submitAccepted(
+                ROUND, "conditional", createStandby("west:plant", 10).setCondition(requirePledge("east:support")));
+        federation.runUntil(DEADLINE + 1_000);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "home:plant", "north:dependent");
+        acknowledgeSupport(1_000);
+        federation.runUntil(WINDOW_START + 1_000);
+        respond(EFFECT_RESPONSE_DECLINED, "home:plant");
     }
 
     private static PledgeTerms.Builder createStandby(String resourceId, long pricePerMwh) {
