@@ -15,6 +15,12 @@ scans find missing, with none sent between them, is a violation. Blocks behind a
 - **The last change plus the delay,** which the final check uses. A round with frequent reports would never be due.
 - **One scan.** A block fires a bounded amount of timers, so a backlog can delay a correct home by some blocks.
 
+## A false alarm under overload
+
+The first version allowed a fixed second. A model that worked on overload then got about 600 violations from 12,500 rounds at one deadline on 4 cores, and 29,397 from 50,000, with no fault. Warnings were up to 7 s late.
+A leader whose store lags lowers `timer_work` to 1,000, which is about 77 rounds of three pledges a block. So the home was working through a backlog in order, as its rules say.
+A scan now counts only once the blocks since the first one had enough `timer_work` for all rounds that were pending then. A small federation reaches that in one block.
+
 ## The test
 
 The planted bug `late-warning` sends the first warning 3 s late. Of seeds 1 to 6, four failed. The three whose output was read failed only in the new check.

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The block that holds the event under check. It parses the block's messages only if a check asks for them. */
 final class BlockContext {
+    private static final long DEFAULT_TIMER_WORK = 10_000;
+
     /** {@code peerId} is the sender of a received message, and the receiver of a sent one. */
     record Message(String peerId, long sequence, StreamMessage body) {}
 
@@ -34,6 +36,10 @@ final class BlockContext {
 
     final long leaderTerm;
     final boolean behindStall;
+
+    /** Bounds the work of each kind of timer in this block, in pledges. */
+    final long timerWork;
+
     final RetirementModel retirements;
 
     final List<CommandBatch> commandBatches;
@@ -56,6 +62,7 @@ final class BlockContext {
         leaderTerm = inputs.getLeaderTerm();
         commandBatches = inputs.getCommandBatchesList();
         behindStall = inputs.getBehindStall();
+        timerWork = inputs.getTimerWork() == 0 ? DEFAULT_TIMER_WORK : Integer.toUnsignedLong(inputs.getTimerWork());
         List<Slice> slices = inputs.getSlicesList();
         for (int index = 0; index < slices.size(); index++) {
             if (!block.getRejectedSliceIndexesList().contains(index)) {

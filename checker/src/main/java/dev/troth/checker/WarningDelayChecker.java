@@ -7,19 +7,29 @@ import java.util.Map;
 
 /** Checks that a home sends each warning soon after it has become due, and not only eventually. */
 final class WarningDelayChecker {
-    /** A backlog of timers can delay a warning, so it must be missing in this many consecutive scans. */
+    /** A warning must be missing in this many consecutive scans. */
     private static final int MAX_OVERDUE_SCAN_COUNT = 3;
 
     private static final long SCAN_INTERVAL_MILLIS = 500;
 
-    /** The scans that found a warning missing since {@code firstMillis}, while the round had sent {@code sentCount}. */
-    private record Delay(long firstMillis, int sentCount, int scanCount) {
-        static final Delay NONE = new Delay(0, -1, 0);
+    /** The work of a round's warning timer, without that for its pledges. */
+    private static final long ROUND_WORK = 10;
+
+    /**
+     * The scans that found a warning missing since {@code firstMillis}, while the round had sent {@code sentCount}.
+     *
+     * @param dueWork the value of {@code timerWork} by which every timer that was due at {@code firstMillis} has fired
+     */
+    private record Delay(long firstMillis, long dueWork, int sentCount, int scanCount) {
+        static final Delay NONE = new Delay(0, 0, -1, 0);
     }
 
     private final Violations violations;
     private final Map<RoundModel, Delay> delaysByRound = new LinkedHashMap<>();
     private long nextScanMillis;
+
+    /** The sum of the blocks' limits on the work of timers. */
+    private long timerWork;
 
     WarningDelayChecker(Violations violations) {
         this.violations = violations;
@@ -34,14 +44,21 @@ final class WarningDelayChecker {
 
     void endBlock(BlockContext block) {
         long timeMillis = block.getTimeMillis();
-        if (!block.behindStall && timeMillis >= nextScanMillis) {
+        if (block.behindStall) {
+            return;
+        }
+        timerWork += block.timerWork;
+        if (timeMillis >= nextScanMillis) {
             nextScanMillis = timeMillis + SCAN_INTERVAL_MILLIS;
-            delaysByRound.entrySet().removeIf(entry -> !scanRound(entry, timeMillis));
+            long backlogWork = delaysByRound.keySet().stream()
+                    .mapToLong(round -> ROUND_WORK + round.pledges.size())
+                    .sum();
+            delaysByRound.entrySet().removeIf(entry -> !scanRound(entry, timeMillis, timerWork + backlogWork));
         }
     }
 
     /** Returns whether the round needs another scan even without a change. */
-    private boolean scanRound(Map.Entry<RoundModel, Delay> entry, long timeMillis) {
+    private boolean scanRound(Map.Entry<RoundModel, Delay> entry, long timeMillis, long dueWork) {
         RoundModel round = entry.getKey();
         WarningModel warnings = round.warnings;
         if (warnings == null || timeMillis < warnings.getTimeoutMillis()) {
@@ -53,9 +70,10 @@ final class WarningDelayChecker {
         Delay previous = entry.getValue();
         int sentCount = warnings.sentWarnings.size();
         if (previous.sentCount() != sentCount) {
-            entry.setValue(new Delay(timeMillis, sentCount, 1));
-        } else if (timeMillis >= previous.firstMillis() + warnings.getMaxUpdateDelayMillis()) {
-            entry.setValue(new Delay(previous.firstMillis(), sentCount, previous.scanCount() + 1));
+            entry.setValue(new Delay(timeMillis, dueWork, sentCount, 1));
+        } else if (timeMillis >= previous.firstMillis() + warnings.getMaxUpdateDelayMillis()
+                && timerWork >= previous.dueWork()) {
+            entry.setValue(new Delay(previous.firstMillis(), previous.dueWork(), sentCount, previous.scanCount() + 1));
         }
         if (entry.getValue().scanCount() < MAX_OVERDUE_SCAN_COUNT) {
             return true;

@@ -73,7 +73,7 @@ class AgentRecoveryTest extends ScriptedAgentFixture {
         response.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
     }
 
-    /** Answers only a request for the start of the feed. */
+    /** Answers only a request for the start of the feed, and the check of the cursor that precedes a decline. */
     @Override
     public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
         if (request.getAfter().isEmpty()) {
@@ -81,6 +81,10 @@ class AgentRecoveryTest extends ScriptedAgentFixture {
             page.addEffectsBuilder().setId("own:ended").setRoundId("unlisted:round");
             page.addEffectsBuilder().setId("own:current").getWindowBuilder().setEndMillis(Long.MAX_VALUE);
             sendResponse(response, page.build());
+        } else if (request.getWaitMillis() == 0) {
+            sendResponse(
+                    response,
+                    ListEffectsResponse.newBuilder().setNextCursor("end").build());
         }
     }
 

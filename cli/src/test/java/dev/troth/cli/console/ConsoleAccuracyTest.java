@@ -153,12 +153,21 @@ class ConsoleAccuracyTest extends ConsoleScenario {
         browser.setFragment("#/resources/busy");
         browser.waitForText("#escrow tbody", "100 MW 60 MW 0 MW");
         respondToEffect(home, "org-01:busy-6", EFFECT_RESPONSE_DECLINED);
+        browser.waitForText("#holders tbody tr:last-child", "org-01:busy-6", "Declined");
+
+        // A commitment from before rules version 5 names only four rounds.
+        String mergeHolders = """
+                if (json.holders?.length === 6) {
+                  const [{ round_id, pledge_id, ...holder }] = json.holders.splice(4);
+                  json.holders.push({ ...holder, kw: 20000 });
+                }""";
+        browser.editResponses(mergeHolders);
         browser.waitForText("#holders tbody tr:last-child", "Other rounds", "Declined: 10 MW");
 
         // This is the API's view of a decline under rules version 1, after the upgrade.
         browser.clickControl("Rounds");
         browser.waitForText("h1", "Rounds");
-        browser.editResponses("""
+        browser.editResponses(mergeHolders + """
                 json.notices &&= [];
                 if (json.pledges) json.rules_version = 1;
                 if (json.clock_time && window.clockTime) json.clock_time = clockTime;""");
