@@ -41,6 +41,9 @@ final class AbandonmentEvidence {
                 }
             } else if (pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
                     && (isDeferred || pledge.getDisposition() == Disposition.DISPOSITION_STANDBY)) {
+                if (isDeferred) {
+                    EffectEvidence.markCancelled(pledge);
+                }
                 pledge.setEffectResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
                         .setDeclineCause(DeclineCause.DECLINE_CAUSE_RETIRED)
                         .setReason(pledge.getReason() + "; it was declined when " + cause);

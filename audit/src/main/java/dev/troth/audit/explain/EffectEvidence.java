@@ -187,6 +187,12 @@ final class EffectEvidence {
                         + finding.text);
     }
 
+    /** Corrects the result of {@link #explainEffect} for an effect that other evidence shows as never issued. */
+    static void markCancelled(PledgeExplanation.Builder pledge) {
+        pledge.setEffectState(Finding.CANCELLED.state)
+                .setReason(pledge.getReason().replace(Finding.UNKNOWN.text, Finding.CANCELLED.text));
+    }
+
     /** The owner's statement replaces what the order of its messages suggests, apart from the cause of a cancellation. */
     private void recordIssuance(List<Integer> dueNumbers, List<Integer> unissuedNumbers) {
         Set<Integer> unissued = Set.copyOf(unissuedNumbers);

@@ -27,6 +27,9 @@ public final class ParticipantBundleWriter {
     private final BundleKeys.Collector keys = new BundleKeys.Collector();
     private final Map<String, Long> lastSequenceBySender = new HashMap<>();
 
+    /** The participant has retired the home after the outcome. A bundle could not show that it discards later messages. */
+    private boolean omitsHomeMessages;
+
     public ParticipantBundleWriter(
             String roundId,
             String participantId,
@@ -54,7 +57,9 @@ public final class ParticipantBundleWriter {
             MessageLocation location = entry.location();
             if (entry.roundId().equals(roundId) && entry.message().hasAbandoned()) {
                 addMessage(batches, BlockProofs.fromArchive(block, getKeyHistory), location);
+                omitsHomeMessages = entry.message().getAbandoned().getOutcomeKnown();
             } else if (entry.roundId().equals(roundId)
+                    && !(omitsHomeMessages && location.getSender().equals(homeId))
                     && location.getSequence() > lastSequenceBySender.getOrDefault(location.getSender(), -1L)) {
                 lastSequenceBySender.put(location.getSender(), location.getSequence());
                 BlockProofs proofs = proofsBySender.computeIfAbsent(
