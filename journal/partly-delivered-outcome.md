@@ -71,13 +71,29 @@ The bound is exact unless one of these applies:
 | Case | Why |
 | --- | --- |
 | The home did not commit all that west offered | Nobody else knows which part |
-| A `Notice` of the home had already counted a reported loss | It is subtracted twice. The smaller of the two totals would miss a decline of the home's own plant |
+| A call of standby has added to a zone or to the participants | The inputs are those of the decision |
 | A condition reads a zone that lost kW, and in which its owner has no committed pledge | The inputs lack that zone's total, so the leaf counts as false |
 
 Two rules contain the damage. The bound applies only while the home is unreachable, since a reachable home has the exact amounts and can call standby. And an effect that ends on it is also declined.
 Otherwise a home that returns would count it, and give its dependents no notice.
 
 A report has the resource's current zone, which differs from the offer's if an admin has changed it since. A member that has not retired the home and lacks the outcome reports nothing, so its dependents have only the warning until it does.
+
+### A loss that the home had announced was subtracted twice
+
+A model that tested this change read that a report lists every cancelled pledge, and that the receiver subtracted it from the last `Notice`. On real processes, a round had 50 kW left after an
+ordinary decline of 20 kW. Its home was then lost, and a member with a standby pledge retired it, which lost no kW. A plant that needed a total of 50 kW got `CONDITION_LOST` and was declined.
+A brief outage of a running home had the same result, if it had already announced a member's abandonment. Before the reports, both cases gave only a warning.
+
+In a round of version 5, a `Notice` now states `participant_lost_kw`: what `remaining_kw` excludes, without the home's own losses, which nobody reports. A member adds that back and subtracts the reports, so each loss counts once, also after a call of standby.
+Starting from the outcome's total needs no new field, but misses the home's own declines and its calls.
+
+A round of version 4 has no such field, and no inputs for an owner with one committed pledge. There, any reported loss made `participants_at_least` and that zone's leaves false, whatever remained.
+Those leaves now hold if their inputs are missing. After a `Notice`, the total starts from the outcome's plus `standby_kw`, so the home's own declines give only the warning. The test is `keepsAConditionThatHoldsInARoundOfVersion4`.
+
+If a second member is lost or has not reported yet, its announced losses are not subtracted. The total is then too high, and an effect has only its warning.
+The field costs one pass over the pledges for each `Notice`, and a few bytes (not measured). It shows the audience how the losses divide between the home and the others.
+The tests are `PartialOutcomeTest.subtractsADeclineOnceThatTheHomeHasAnnounced` and `subtractsAnAbandonmentOnceThatTheHomeHasAnnounced`. The history checker recomputes the field.
 
 ### After the window
 

@@ -69,7 +69,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
                 round,
                 accepted,
                 position -> accepted.get(position).getCommittedKw(),
-                round.getRemainingKw() - round.getPeerLosses().getKw(),
+                round.getKwBeforeParticipantLosses() - round.getPeerLosses().getKw(),
                 round.getRetainedConditionInputs(),
                 pledge -> pledge.isDeclined() || pledge.isExpired(),
                 round.getPeerLosses());

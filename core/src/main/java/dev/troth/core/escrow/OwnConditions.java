@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.clearing.Conditions;
+import dev.troth.core.rules.Feature;
 import dev.troth.proto.CommittedZone;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionInputs;
@@ -71,12 +72,14 @@ final class OwnConditions extends AbstractList<Candidate> {
             }
         }
         losses.getFalseLeavesList().forEach(leaves -> lostLeavesByIndex.put(leaves.getNumber(), leaves.getPositions()));
-        // The inputs omit the total of a zone to which this organization adds nothing, so none of it is proven to
-        // remain.
-        losses.getZonesList()
+        // The inputs omit a zone to which this organization adds nothing, so none of it is proven to remain.
+        // An earlier round can lack the inputs altogether.
+        losses.getZonesList().stream()
+                .filter(zone ->
+                        round.getRules().has(Feature.LOSS_REPORTS) || othersKwByZone.containsKey(zone.getZone()))
                 .forEach(zone -> othersKwByZone.put(
                         zone.getZone(), othersKwByZone.getOrDefault(zone.getZone(), 0L) - zone.getKw()));
-        omittedResourceCount = inputs.getParticipantCount() == 0 && losses.getResourceCount() == 0
+        omittedResourceCount = inputs.getParticipantCount() == 0
                 ? Integer.MAX_VALUE
                 : Math.max(
                         0,

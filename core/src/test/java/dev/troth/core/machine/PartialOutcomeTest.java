@@ -33,13 +33,16 @@ import dev.troth.proto.ForwardedOutcome;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home's outcome does not reach west, which then retires the home. */
@@ -297,6 +300,97 @@ class PartialOutcomeTest {
         run.checkHistory();
     }
 
+    /** 80 kW remain after the decline, and 40 kW without west and the second condition. */
+    @ParameterizedTest
+    @ValueSource(strings = {"home", "east", "north"})
+    void subtractsADeclineOnceThatTheHomeHasAnnounced(String ownerId) throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(40));
+        run.putResources(100, ownerId + ":early");
+        run.submitAccepted(ROUND, "early", createFirm(ownerId + ":early", 20));
+        run.submitConditional("east", "met", requireTotal(40));
+        run.submitConditional("east", "missed", requireTotal(51));
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.execute(
+                ownerId, AGENT, Requests.createResponse(ownerId + ":early", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.runFor(REPLY_MILLIS);
+        assertThat(run.getRound("east", ROUND).getRemainingKw()).isEqualTo(80);
+        run.federation.isolate("home", FOREVER);
+        run.federation.storeCheckpoints();
+
+        run.retireHomeAtWest();
+        run.runUntilWindowStart();
+
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:missed");
+        assertThat(run.listNotified("north", NOTICE_REASON_TARGET_LOST)).isEmpty();
+        run.checkHistory();
+    }
+
+    @Test
+    void subtractsAnAbandonmentOnceThatTheHomeHasAnnounced() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(40));
+        run.submitConditional("east", "total", requireTotal(40));
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+        run.retireHomeAtWest();
+        assertThat(run.getRound("east", ROUND).getRemainingKw()).isEqualTo(40);
+
+        run.federation.isolate("home", FOREVER);
+        run.runUntilWindowStart();
+
+        assertThat(run.getRound("east", ROUND).getHomeUnreachable()).isTrue();
+        assertThat(run.listNotices("east")).isEmpty();
+        assertThat(run.listNotices("north")).isEmpty();
+        run.checkHistory();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void onlyWarnsAnEffectThatNeedsTheAbandoningMemberThroughAPledgeOfTheHome() {
+        var run = new Run(Rules.NEWEST, createRoundTerms(50));
+        run.putResources(100, "home:plant");
+        run.submitConditional("home", "dependent", NEEDS_WEST);
+        run.submitConditional("east", "indirect", requirePledge("home:dependent"));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertOnlyWarned(run, "east");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void onlyWarnsACalledPledgeWhoseOtherAlternativeWasNeverCommitted() {
+        var run = new Run(Rules.NEWEST, createRoundTerms(60).setCapKw(60).setStandbyKw(45));
+        ConditionList.Builder alternatives =
+                ConditionList.newBuilder().addConditions(NEEDS_WEST).addConditions(requirePledge("north:absent"));
+        PledgeTerms.Builder spare =
+                createFirm("east:plant", 15).setStandby(true).setPricePerMwh(900);
+        run.submitAccepted(ROUND, "named", spare.clone().setCondition(NEEDS_WEST));
+        run.submitAccepted(
+                ROUND, "any", spare.clone().setCondition(Condition.newBuilder().setAnyOf(alternatives)));
+        run.submitAccepted(
+                ROUND,
+                "uncalled",
+                createFirm("north:plant", 15).setStandby(true).setPricePerMwh(999));
+        run.runUntilFinalized();
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.runFor(1_000);
+        assertThat(run.listEffects("east")).hasSize(2);
+        run.federation.isolate("home", FOREVER);
+
+        run.federation.execute(
+                "west", AGENT, Requests.createResponse("west:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.execute("north", ADMIN, createRetire("home"));
+        run.runUntilWindowStart();
+
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:named");
+    }
+
     @Test
     void leavesTheTotalsToAHomeThatIsReachable() throws VerificationException {
         var run = new Run(Rules.NEWEST, createRoundTerms(30));
@@ -452,6 +546,43 @@ class PartialOutcomeTest {
                 .isEmpty();
         assertOnlyWarned(run, "east");
         run.checkHistory();
+    }
+
+    /** East has one committed pledge, so a home of version 4 sends it no condition inputs. */
+    @ParameterizedTest
+    @MethodSource("listConditionsThatHoldWithoutWest")
+    void keepsAConditionThatHoldsInARoundOfVersion4(Condition condition) throws VerificationException {
+        var run = new Run(Rules.VERSION_4, createRoundTerms(1));
+        for (String organizationId : List.of("east", "west", "north")) {
+            run.federation.getOrganization(organizationId).rules = Rules.NEWEST;
+        }
+        run.federation.storeCheckpoints();
+        for (String organizationId : List.of("west", "north")) {
+            run.putResource(organizationId + ":zoned", createResourceTerms(100).setZone("coast"));
+            run.submitAccepted(ROUND, "zoned", createFirm(organizationId + ":zoned", 20));
+        }
+        run.submitConditional("east", "dependent", condition);
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.isolate("home", FOREVER);
+
+        run.retireHomeAtWest();
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertThat(run.listNotices("east")).isEmpty();
+        run.checkHistory();
+    }
+
+    private static List<Condition> listConditionsThatHoldWithoutWest() {
+        return List.of(
+                requireTotal(30),
+                requireZone("coast", 20),
+                Condition.newBuilder().setParticipantsAtLeast(2).build());
     }
 
     private static Condition requireTotal(long kw) {
