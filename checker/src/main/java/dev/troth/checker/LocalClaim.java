@@ -85,9 +85,10 @@ final class LocalClaim {
                         .sum();
     }
 
-    /** Returns the kW that stay consumed, but that no live pledge can use. They do not prevent a lower capacity. */
+    /** Returns the kW that stay consumed, but that no live pledge can use within the grant. They do not prevent a lower capacity. */
     long getUnusableKw() {
-        return consumedKw + Math.clamp(getClaimedKw() - summarizeLiveKw().getSum(), 0, declinedKw);
+        long usableKw = Math.min(grantedKw, summarizeLiveKw().getSum());
+        return consumedKw + Math.clamp(getClaimedKw() - usableKw, 0, declinedKw);
     }
 
     @Override

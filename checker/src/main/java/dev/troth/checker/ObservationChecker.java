@@ -31,6 +31,7 @@ import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compares what clients were told with the logs. Thread-safe. */
 final class ObservationChecker {
@@ -116,6 +117,14 @@ final class ObservationChecker {
         };
     }
 
+    /** The home has logged the timeout, and a retirement has kept it from the owner. */
+    private boolean isUndeliveredTimeout(Pledge pledge, @Nullable HomePledge home) {
+        return pledge.getDeclineCause() == DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED
+                && home != null
+                && home.timedOut
+                && federation.areDisconnected(home.organizationId, Identifiers.getOrganizationId(pledge.getRoundId()));
+    }
+
     private void checkPledge(Pledge pledge) {
         LocalPledge local = federation.findLocalPledge(pledge.getId());
         if (local == null || local.fingerprint != Terms.getFingerprint(pledge.getTerms())) {
@@ -144,6 +153,7 @@ final class ObservationChecker {
         boolean responseAgrees = (pledge.getDeclineCause() == DeclineCause.DECLINE_CAUSE_RETIRED
                         && round != null
                         && round.retiredIds.contains(Identifiers.getOrganizationId(pledge.getId())))
+                || isUndeliveredTimeout(pledge, home)
                 || pledge.getEffectResponse() == EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
                 || local.effectResponse != EffectResponse.EFFECT_RESPONSE_UNSPECIFIED
                 || (local.number == 0 && inheritsDecline(pledge));

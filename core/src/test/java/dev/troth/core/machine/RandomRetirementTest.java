@@ -6,6 +6,7 @@ import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createRetire;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.round.RoundReplay;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -13,6 +14,7 @@ import dev.troth.proto.DeclineCause;
 import dev.troth.proto.EscrowEvent;
 import dev.troth.proto.Event;
 import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.RetirementState;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.WarningReason;
 import java.util.EnumSet;
@@ -81,6 +83,25 @@ class RandomRetirementTest {
         assertThat(observed).contains(DeclineCause.DECLINE_CAUSE_RETIRED);
     }
 
+    /** A long run also finds the notices that the known issues of {@link PartialOutcomeTest} lack. */
+    @Test
+    void keepsThePromisesUnderAdministrativeChanges() {
+        Seeds.checkAll(40, seed -> {
+            var workload =
+                    new ContingencyWorkload(seed, seed % 2 == 0 ? EscrowLimits.DEFAULT : TestFederation.BURST_LIMITS);
+            if (seed % 3 == 0) {
+                workload.federation.postponeRounds(seed);
+            }
+            AdministrativeChanges.scheduleChanges(seed, workload.federation);
+            checkRun(seed, workload.federation, DEADLINE + 10_000, workload::run);
+        });
+        assertThat(observed)
+                .contains(
+                        RoundEvent.KindCase.STANDBY_CALLED,
+                        EscrowEvent.KindCase.COMMITMENTS_PRUNED,
+                        RetirementState.RETIREMENT_STATE_LEAVING);
+    }
+
     private void checkRun(long seed, TestFederation federation, long deadlineMillis, Runnable workload)
             throws VerificationException {
         scheduleRetirements(new SplittableRandom(~seed), federation, deadlineMillis);
@@ -98,6 +119,7 @@ class RandomRetirementTest {
                 observed.addAll(List.of(
                         event.getRound().getKindCase(),
                         event.getEscrow().getKindCase(),
+                        event.getOrganization().getRetirementChanged().getState(),
                         event.getParticipation().getKindCase()));
                 if (event.getRound().hasOpened()) {
                     RoundReplay.replay(

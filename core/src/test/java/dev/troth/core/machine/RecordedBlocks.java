@@ -31,8 +31,9 @@ final class RecordedBlocks {
         this.organizationId = organizationId;
     }
 
-    void addBlock(Rules rules, List<Delivery> deliveries, List<CommandBatch> batches, BlockOutput output) {
-        Block.Builder inputs = Block.newBuilder().addAllCommandBatches(batches);
+    void addBlock(
+            Rules rules, long leaderTerm, List<Delivery> deliveries, List<CommandBatch> batches, BlockOutput output) {
+        Block.Builder inputs = Block.newBuilder().setLeaderTerm(leaderTerm).addAllCommandBatches(batches);
         for (Delivery delivery : deliveries) {
             inputs.addSlicesBuilder()
                     .setSender(delivery.sender())

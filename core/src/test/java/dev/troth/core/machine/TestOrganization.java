@@ -181,7 +181,7 @@ final class TestOrganization {
                 rebuiltEscrow.checkEquals(restartedStore, machine.getQueries(), output.timeMillis(), rules);
             }
         }
-        blocks.addBlock(rules, deliveries, batches, output);
+        blocks.addBlock(rules, leaderTerm, deliveries, batches, output);
         notices.addAll(output.notices());
         output.warnings().forEach(warning -> warnings.add(warning.toProto()));
         output.effects().forEach(effect -> effects.add(effect.toProto()));
