@@ -11,3 +11,9 @@
 **Tests.** `WarningProcessTest`, `EffectFeedTest.logsAWarningThatNoListenerHandles` and `test_logs_warning_that_no_callback_handles`.
 
 **Cost.** A long poll can end with only warnings, and a page can be full of them. The benchmarks opt out, so that they time what they timed before.
+
+## A test's reader stopped at a page of warnings
+
+`ManualTest.operationsLoseNoAcknowledgedPledge` failed once at a load average above 100: the effects that it had read differed from the acknowledged pledges, although every round's `committed_kw` was right.
+Its reader took a page without an effect for the last one. A home that is unreachable for a few seconds causes a warning for each of tens of thousands of unended effects there, and a page ends at 10,000 warnings.
+That is the mistake against which the upgrade step warns. The reader now follows `has_more`, with the same assertion. The cause is inferred from the code, because the run kept neither its cluster nor the two counts; the test now prints them.

@@ -85,7 +85,9 @@ final class BackgroundLoad implements AutoCloseable {
             }
             acceptedIds.addAll(expectedIds);
         });
-        assertThat(listEffectIds().stream().sorted().toList())
+        List<String> effectIds = listEffectIds();
+        assertThat(effectIds.stream().sorted().toList())
+                .as("%d effects of %d acknowledged pledges", effectIds.size(), acceptedIds.size())
                 .isEqualTo(acceptedIds.stream().sorted().toList());
         System.out.printf("%d rounds committed %d acknowledged pledges%n", responsesByRound.size(), acceptedIds.size());
     }
@@ -114,7 +116,10 @@ final class BackgroundLoad implements AutoCloseable {
                         .setAfter(page.getNextCursor())
                         .build()));
                 page.getEffectsList().forEach(effect -> effectIds.add(effect.getId()));
-            } while (page.getEffectsCount() > 0);
+                if (page.getEffectsCount() == 0) {
+                    System.out.printf("A page has no effect and %d warnings%n", page.getWarningsCount());
+                }
+            } while (page.getHasMore());
         }
         return effectIds;
     }
