@@ -86,8 +86,9 @@ def check_durability(history):
     for key, group in group_by(entries, lambda each: (each["organization"], each.get("pledge", each["round"]))).items():
         for later in (each for each in group if not each.get("stale")):
             previous = [each for each in group if each["received_at"] < later["sent_at"]]
-            earlier = max(previous, key=get_progress, default=later)
-            if get_progress(earlier) > get_progress(later) or denies_acceptance(earlier, later):
+            denied = [each for each in previous if denies_acceptance(each, later)]
+            earlier = max(denied or previous, key=get_progress, default=later)
+            if denied or get_progress(earlier) > get_progress(later):
                 yield (
                     f"{key}: {later['operation']} at {later['replica']} returned HTTP {later['status']} "
                     f"{later['response'].get('status')} at {later['received_at']:.3f}, after {earlier['operation']} at "
