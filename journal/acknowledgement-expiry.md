@@ -61,6 +61,9 @@ A model that read `RetiredRowBudget` suspected it, and a test confirmed it. With
 The first form of this fix charged them without a limit. A model that tested it found that one agent's renewals of over 64 MiB of pages then left no share for any other token, so the first acknowledgement of a small round got `OVERLOADED`.
 Repeated declines do the same in rules versions 3 and 4. Version 5 charges neither beyond the share. Both tests of `RetiredRowBudgetTest` fail without that. They lower the budget, because 70 MB of pages exhaust the heap of the test federation.
 
+**Still open**, as in version 4. A token may use as much as is still free, so several tokens together can use all of the budget, and then another token's command on a small retired round gets `OVERLOADED` until the next checkpoint.
+A second tester's pages of 70 kB and budget of 256 KiB needed four tokens (`RetiredRowBudgetTest.throttlesASmallRoundAfterSeveralTokensUseTheirShares`). No fix was built. The charged bytes stay within the budget plus one command's rows for any number of tokens.
+
 ## Tests
 
 `AcknowledgementExpiryTest` has both cases, failovers, the partner's requests, mixed versions, and a planted error for the history checker (`ValidityChecker`). `ExpiryAuditTest` covers the explanation.

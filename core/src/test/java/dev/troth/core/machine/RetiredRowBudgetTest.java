@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The effect on other commands of those that the budget for retired rows never refuses. */
@@ -105,6 +106,23 @@ class RetiredRowBudgetTest {
                 .isEqualTo(ERROR_CODE_OVERLOADED);
         assertThat(new Workload(Rules.VERSION_5).acknowledgeAfterLargeCommands(declineFactory))
                 .isEqualTo(ERROR_CODE_UNSPECIFIED);
+    }
+
+    /** Expected failure. A token may use as much as is still free, so a few tokens together leave nothing. */
+    @Test
+    @Tag("known-issue")
+    void throttlesASmallRoundAfterSeveralTokensUseTheirShares() {
+        CommandBatch[] batches = new CommandBatch[LARGE_ROUND_COUNT + 1];
+        for (int index = 0; index < LARGE_ROUND_COUNT; index++) {
+            batches[index] = createBatch(
+                    ADMIN.toBuilder().setTokenName("token" + index).build(),
+                    List.of(createResponse("home:p" + index, EFFECT_RESPONSE_DECLINED)));
+        }
+        batches[LARGE_ROUND_COUNT] =
+                createBatch(ADMIN, List.of(createResponse("home:small", EFFECT_RESPONSE_ACKNOWLEDGED)));
+
+        assertThat(new Workload(Rules.NEWEST).executeCheckpoint(batches).getLast())
+                .containsExactly(ERROR_CODE_OVERLOADED);
     }
 
     private static Command createRenewal(int index) {
