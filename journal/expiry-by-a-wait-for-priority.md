@@ -37,5 +37,20 @@ The Spin model now has intents. It catches an intent that prevents every recall 
   A long chain has the same fault: of 40 rounds of alternating homes, only the 39th has a `decide_by`, of 1 s, and it expires while the others resolve in order. Under version 4, races break that chain into short ones, and 18 rounds finalize within 350 ms in place of 20 within 2.9 s.
 - A home that is paused within 200 ms of the deadline, for longer than a `decide_by` of 5 s. The versions differ in which grants it holds at that moment, and in which of its rounds it has decided. Of 2,000 instances with such values,
   a quarter of them with that pause, 3 had a round that only version 5 let expire, and 10 one that only version 4 did. `RandomExpiryTest` has no `decide_by` above 4 s, and omits the paused home's rounds.
-- A model that tested this fix found that the short limit need not belong to a contender. Any waiting claim of the resource omits the wait, even one for the next day's window, and so inverts two rounds that have no `decide_by`
-  (`IntentKnownIssueTest.finalizesALaterRoundBesideAShortDecideByInAnotherWindow`). No fix was built. Counting only overlapping claims would expire one that waits behind a round which overlaps both, so the rule needs the transitive overlaps.
+
+## A short limit inverted rounds that could not delay it
+
+**Found by** a model that tested the fix above. Any waiting claim of the resource omitted the wait for a first request, even one for the next day's window, and so inverted two rounds that had no `decide_by`.
+
+**Cause.** `GrantPass` took the minimum limit of all waiting claims. **Fix.** `WaitLimits` counts only the claims that the awaited round can delay: later ones that compete with it for power or energy, and transitively the later ones that wait behind those.
+
+| Option | Objection |
+| --- | --- |
+| Count only the claims that compete with the awaited round | Built. It expires a round that waits behind one which overlaps both. The 60 default seeds miss that, so `GrantPriorityTest.awaitsNoRequestThatCouldExpireARoundTransitively` has the case |
+| Count every claim that overlaps transitively | Not built. An earlier claim waits behind neither rival, and would still invert them |
+
+**Tests.** The three cases of `GrantPriorityTest.awaitsAnEarlierRequestBesideAShortDecideByThatItCannotDelay` fail without the fix. `GrantOracle` had two gaps: it copied the minimum, and it rejected only a grant that rose too late, never one that rose during the wait.
+It now rejects both, and so fails the earlier rule at seed 48 of `RandomExpiryTest`, which also runs each seed with five windows. The checker's `GrantModel` does not check this wait.
+
+**Cost.** No round of 2,500 seeds expires because of the fix. With and without it, only version 5 lets a round expire at seeds 2,062 and 2,497 with one window, and also at seed 1,197 with five.
+A pass compares each waiting or unrequested claim with each window that has a short limit, and charges the block's work budget for that (not measured).

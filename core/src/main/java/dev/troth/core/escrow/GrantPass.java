@@ -299,31 +299,47 @@ final class GrantPass {
         return hasRisen;
     }
 
-    /**
-     * A later round that got these kW could decide before the recall reaches its home. The earlier round can hold them for all
-     * of its grace, so it is omitted if some waiting claim cannot outlast that.
-     */
+    /** A later round that got these kW could decide before the recall reaches its home. */
     private List<Demand> listUnrequestedDemands() {
         if (unrequestedDemands == null) {
             Holdings holdings = resource.getHoldings();
             Collection<SharedClaim> all = awaitsRequests ? holdings.getClaims().listAll() : List.of();
             scanVisitCount = all.size() / UNREQUESTED_CLAIMS_PER_VISIT;
-            long latestWaitEndMillis = claims.stream()
-                    .filter(Claim::isWaiting)
-                    .mapToLong(claim -> claim.grant.round.getLatestWaitEndMillis())
-                    .min()
-                    .orElse(Long.MAX_VALUE);
-            unrequestedDemands = all.stream()
+            List<SharedClaim> unrequested = all.stream()
                     .filter(claim -> nowMillis >= claim.round.getDeadlineMillis() - MAX_LEAD_MILLIS
                             && nowMillis < claim.round.getDeadlineMillis() + REQUEST_WAIT_MILLIS
-                            && claim.round.getDeadlineMillis() + claim.round.getGraceMillis() <= latestWaitEndMillis
                             && holdings.getGrants().find(claim.round) == null)
                     .sorted(Comparator.comparing(claim -> claim.round, RoundPledges.PRIORITY))
-                    .map(claim -> new Demand(claim.round, claim.round.getWindow(), claim.sharedKw - claim.lockedKw))
                     .toList();
-            scanVisitCount += unrequestedDemands.size();
+            scanVisitCount += unrequested.size();
+            unrequestedDemands = unrequested.isEmpty() ? List.of() : listAwaitedDemands(unrequested);
         }
         return unrequestedDemands;
+    }
+
+    /** Omits a claim if a waiting one that it could delay cannot outlast its grace. Both lists are by priority. */
+    private List<Demand> listAwaitedDemands(List<SharedClaim> unrequested) {
+        long maxEndMillis = unrequested.stream()
+                .mapToLong(claim -> claim.round.getGraceEndMillis())
+                .max()
+                .orElseThrow();
+        WaitLimits limits = new WaitLimits(capacity, maxEndMillis);
+        List<Demand> demands = new ArrayList<>();
+        int index = claims.size() - 1;
+        for (SharedClaim awaited : unrequested.reversed()) {
+            Demand demand = new Demand(awaited.round, awaited.round.getWindow(), awaited.sharedKw - awaited.lockedKw);
+            while (index >= 0 && demand.precedes(claims.get(index))) {
+                Claim later = claims.get(index--);
+                if (later.isWaiting()) {
+                    limits.addWaitingRound(later.grant.round);
+                }
+            }
+            if (awaited.round.getGraceEndMillis() <= limits.getLatestEndMillis(demand.window())) {
+                demands.add(demand);
+            }
+        }
+        scanVisitCount += limits.getVisitCount();
+        return demands.reversed();
     }
 
     private static GrantReport createReport(Claim claim) {

@@ -72,8 +72,8 @@ final class RoundPledges extends PledgePages {
         answeredCount = row.getOfferedCount();
     }
 
-    long getGraceMillis() {
-        return terms.getGraceMillis();
+    long getGraceEndMillis() {
+        return deadlineMillis + terms.getGraceMillis();
     }
 
     /** Returns the time after which a wait for a grant may leave the round too little time to finalize. */

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** The part of an {@link EscrowOracle} that checks the grants: their safety at each event, and every report after each block. */
@@ -24,6 +25,7 @@ final class GrantOracle {
         GrantRequest request;
         GrantReport report;
         long untilMillis;
+        long raisedAtMillis;
         long requestedKw;
         long grantedKw;
         long declinedKw;
@@ -56,7 +58,7 @@ final class GrantOracle {
     }
 
     /** Takes an event of a grant. */
-    boolean isJustified(EscrowEvent event) {
+    boolean isJustified(EscrowEvent event, long timeMillis) {
         GrantModel grant = liveByRound.getOrDefault(event.getRoundId(), new GrantModel());
         if (event.hasGrantRequested()) {
             long keepKw = event.getGrantRequested().getRequest().getKeepKw();
@@ -75,10 +77,13 @@ final class GrantOracle {
                     && resource.getFreeKw(grant.terms.getWindow(), loads) < getTotalKw(grant);
         }
         long grantedKw = event.getGrantReported().getGrantedKw();
+        // The pass has reported the earlier claims first, so those may have ceased to wait.
+        Predicate<GrantModel> wasWaiting =
+                other -> other.grantedKw < other.requestedKw || other.raisedAtMillis == timeMillis;
         return grantedKw == grant.grantedKw
                 || (grantedKw > grant.grantedKw
                         && grantedKw <= grant.requestedKw
-                        && grantedKw <= getFreeKw(grant, PledgeModel::getUsedKw, other -> other.grantedKw));
+                        && grantedKw <= getGrantableKw(grant, timeMillis, wasWaiting));
     }
 
     void applyEvent(EscrowEvent event, long timeMillis) {
@@ -102,6 +107,9 @@ final class GrantOracle {
         } else if (event.hasGrantReported()) {
             applyTimeouts(timeMillis);
             grant.report = event.getGrantReported().toBuilder().clearTakenBy().build();
+            if (grant.report.getGrantedKw() > grant.grantedKw) {
+                grant.raisedAtMillis = timeMillis;
+            }
             grant.grantedKw = grant.report.getGrantedKw();
             grant.isWaiting = grant.report.getWaiting();
             grant.isRecalled = grant.report.getKeepKw() < grant.grantedKw;
@@ -153,10 +161,7 @@ final class GrantOracle {
                             grant.declinedKw - grant.committedDeclinedKw, 0, grant.getHeldKw() - grant.committedKw));
         }
         endedByRound.clear();
-        List<GrantModel> byPriority = liveByRound.values().stream()
-                .sorted(Comparator.<GrantModel>comparingLong(grant -> grant.terms.getDeadlineMillis())
-                        .thenComparing(grant -> grant.roundId))
-                .toList();
+        List<GrantModel> byPriority = listByPriority();
         byPriority.forEach(grant -> grant.shareKw = isVersion5 ? 0 : grant.request.getIntendedKw());
         List<Load> demands = new ArrayList<>();
         for (GrantModel grant : byPriority) {
@@ -181,6 +186,13 @@ final class GrantOracle {
         }
     }
 
+    private List<GrantModel> listByPriority() {
+        return liveByRound.values().stream()
+                .sorted(Comparator.<GrantModel>comparingLong(grant -> grant.terms.getDeadlineMillis())
+                        .thenComparing(grant -> grant.roundId))
+                .toList();
+    }
+
     private boolean precedes(PledgeModel pledge, GrantModel grant) {
         return precedes(pledge.roundId, grant);
     }
@@ -191,7 +203,17 @@ final class GrantOracle {
         return !isVersion5 || (order == 0 ? roundId.compareTo(grant.roundId) : order) < 0;
     }
 
-    private boolean isRequestAwaited(PledgeModel pledge, long timeMillis) {
+    /** Returns what is free beside the other grants, and beside the earlier claims whose first request is awaited. */
+    private long getGrantableKw(GrantModel grant, long timeMillis, Predicate<GrantModel> isWaiting) {
+        return getFreeKw(
+                grant,
+                pledge -> precedes(pledge, grant) && isRequestAwaited(pledge, timeMillis, isWaiting)
+                        ? pledge.committedKw + pledge.heldKw
+                        : pledge.getUsedKw(),
+                other -> other.grantedKw);
+    }
+
+    private boolean isRequestAwaited(PledgeModel pledge, long timeMillis, Predicate<GrantModel> isWaiting) {
         RoundTerms terms = termsByRound.get(pledge.roundId);
         long elapsedMillis = timeMillis - terms.getDeadlineMillis();
         long graceEndMillis = terms.getDeadlineMillis() + terms.getGraceMillis();
@@ -199,8 +221,24 @@ final class GrantOracle {
                 && !liveByRound.containsKey(pledge.roundId)
                 && elapsedMillis >= -1_000
                 && elapsedMillis < 250
-                && liveByRound.values().stream()
-                        .noneMatch(grant -> grant.isWaiting && mayExpireAfter(grant, graceEndMillis));
+                && listDelayedGrants(pledge.roundId, isWaiting).stream()
+                        .noneMatch(grant -> mayExpireAfter(grant, graceEndMillis));
+    }
+
+    /** Returns the later claims that wait behind the round, directly or transitively. */
+    private List<GrantModel> listDelayedGrants(String roundId, Predicate<GrantModel> isWaiting) {
+        List<Load> loads =
+                new ArrayList<>(List.of(new Load(termsByRound.get(roundId).getWindow(), 1)));
+        List<GrantModel> delayed = new ArrayList<>();
+        for (GrantModel grant : listByPriority()) {
+            if (precedes(roundId, grant)
+                    && isWaiting.test(grant)
+                    && loads.stream().anyMatch(load -> competesWith(grant, load))) {
+                loads.add(new Load(grant.terms.getWindow(), 1));
+                delayed.add(grant);
+            }
+        }
+        return delayed;
     }
 
     private static boolean mayExpireAfter(GrantModel grant, long waitEndMillis) {
@@ -225,12 +263,7 @@ final class GrantOracle {
 
     private GrantReport.Builder createReport(GrantModel grant, long timeMillis) {
         boolean isWaiting = grant.grantedKw < grant.requestedKw;
-        long ungrantedKw = getFreeKw(
-                grant,
-                pledge -> isRequestAwaited(pledge, timeMillis) && precedes(pledge, grant)
-                        ? pledge.committedKw + pledge.heldKw
-                        : pledge.getUsedKw(),
-                other -> other.grantedKw);
+        long ungrantedKw = getGrantableKw(grant, timeMillis, other -> other.isWaiting);
         return GrantReport.newBuilder()
                 .setSequence(grant.request.getSequence())
                 .setEarly(grant.request.getEarly())

@@ -7,7 +7,9 @@ import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createOpen;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
@@ -301,6 +303,58 @@ class GrantPriorityTest extends Scenario {
         submitAccepted("home:b-rival", "rival-pump", createShared("east:pump", 10));
         submitAccepted("home:b-rival", "rival", createShared("east:r0", 10));
         federation.pause("west", DEADLINE + 6_000);
+    }
+
+    /** The round with {@code decide_by} waits in another window, or precedes both rivals, so neither can delay it. */
+    @ParameterizedTest
+    @CsvSource({"30, 31, -400", "30, 31, 1", "1, 3, -400"})
+    void awaitsAnEarlierRequestBesideAShortDecideByThatItCannotDelay(
+            long startHour, long endHour, long deadlineOffsetMillis) throws VerificationException {
+        putResources(10, BATTERY, "west:factory");
+        openRound("home:earlier", createRoundTerms(10));
+        openRound("north:later", createRoundTerms(10));
+        openRound(
+                "east:stalled",
+                createRoundTerms(20)
+                        .setWindow(createWindow(endHour - 1, endHour))
+                        .setDeadlineMillis(DEADLINE - 500));
+        openRound(
+                "east:waiting",
+                createRoundTerms(10)
+                        .setWindow(createWindow(startHour, endHour))
+                        .setDeadlineMillis(DEADLINE + deadlineOffsetMillis)
+                        .setDecideByMillis(DEADLINE + 4_000));
+        submitAccepted("home:earlier", "earlier", createShared(BATTERY, 10));
+        submitAccepted("north:later", "later", createShared(BATTERY, 10));
+        submitAccepted("east:stalled", "stalled", createShared(BATTERY, 10));
+        submitAccepted("east:stalled", "factory", createFirm("west:factory", 10));
+        submitAccepted("east:waiting", "waiting", createShared(BATTERY, 10));
+        federation.pause("home", DEADLINE + 100);
+        federation.pause("west", DEADLINE + 2_000);
+
+        federation.runUntil(DEADLINE + 10_000);
+
+        Promises.checkAll(federation);
+        assertThat(getRound("home:earlier").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound("north:later").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+    }
+
+    /** The last round does not overlap the first, but waits behind one that overlaps both. */
+    @Test
+    void awaitsNoRequestThatCouldExpireARoundTransitively() throws VerificationException {
+        putResources(10, BATTERY);
+        openRound("home:a", createRoundTerms(10));
+        openRound("north:b", createRoundTerms(10).setWindow(createWindow(1, 3)));
+        openRound("north:c", createRoundTerms(10).setWindow(createWindow(2, 3)).setDecideByMillis(DEADLINE + 200));
+        submitAccepted("home:a", "a", createShared(BATTERY, 10));
+        submitAccepted("north:b", "b", createShared(BATTERY, 10));
+        submitAccepted("north:c", "c", createShared(BATTERY, 10));
+        federation.pause("home", DEADLINE + 1_000);
+
+        federation.runUntil(DEADLINE + 10_000);
+
+        assertThat(getRound("north:c").getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
+        Promises.checkAll(federation);
     }
 
     private List<String> cancelThirdRoundOfChain(RoundTerms.Builder terms) {

@@ -6,12 +6,10 @@ import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
-import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.proto.RoundTerms;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -52,31 +50,6 @@ class IntentKnownIssueTest extends Scenario {
         submitAccepted("home:earlier", "earlier", createShared("east:battery", 10));
         submitAccepted("north:later", "later", createShared("east:battery", 10));
         federation.pause("home", DEADLINE + 100);
-
-        federation.runUntil(DEADLINE + 1_000);
-
-        assertThat(getRound("home:earlier").getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
-        assertThat(getRound("north:later").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-    }
-
-    /** The earlier round should have the battery, as it does without the {@code decide_by} of a round that overlaps neither. */
-    @Test
-    void finalizesALaterRoundBesideAShortDecideByInAnotherWindow() {
-        putResources(10, "east:battery", "west:factory");
-        openRound("home:earlier", createRoundTerms(10));
-        openRound("north:later", createRoundTerms(10));
-        RoundTerms.Builder nextDayTerms = createRoundTerms(20).setWindow(createWindow(30, 31));
-        openRound("east:stalled", nextDayTerms.setDeadlineMillis(DEADLINE - 500));
-        openRound(
-                "east:waiting",
-                nextDayTerms.setTargetKw(10).setDeadlineMillis(DEADLINE - 400).setDecideByMillis(DEADLINE + 4_000));
-        submitAccepted("home:earlier", "earlier", createShared("east:battery", 10));
-        submitAccepted("north:later", "later", createShared("east:battery", 10));
-        submitAccepted("east:stalled", "stalled", createShared("east:battery", 10));
-        submitAccepted("east:stalled", "factory", createFirm("west:factory", 10));
-        submitAccepted("east:waiting", "waiting", createShared("east:battery", 10));
-        federation.pause("home", DEADLINE + 100);
-        federation.pause("west", DEADLINE + 2_000);
 
         federation.runUntil(DEADLINE + 1_000);
 

@@ -6,6 +6,7 @@ import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
+import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,13 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +31,10 @@ class RandomExpiryTest {
 
     private static final long RESUME_MILLIS = DEADLINE + 5_000;
 
+    /** The first four form a chain of overlaps, and the last overlaps none. */
+    private static final List<Window> WINDOWS = List.of(
+            createWindow(1, 2), createWindow(1, 3), createWindow(2, 4), createWindow(3, 4), createWindow(30, 31));
+
     private enum Fault {
         NONE,
         PAUSED_OWNER,
@@ -39,11 +44,17 @@ class RandomExpiryTest {
 
     private static final class Workload extends Scenario {
         private final SplittableRandom random;
+        /** Separate from {@link #random}, so that {@link #windowCount} changes only the windows of a seed. */
+        private final SplittableRandom windowRandom;
+
+        private final int windowCount;
         private final Fault fault;
         private final List<String> roundIds = new ArrayList<>();
 
-        Workload(long seed, Rules rules) {
+        Workload(long seed, Rules rules, int windowCount) {
             super(rules);
+            this.windowCount = windowCount;
+            windowRandom = new SplittableRandom(~seed);
             random = new SplittableRandom(seed);
             List<Fault> faults = List.of(Fault.values());
             fault = faults.get(Math.floorMod(seed, faults.size()));
@@ -78,6 +89,7 @@ class RandomExpiryTest {
             long targetKw = 10L * (random.nextInt(1, claimCount + 1) + (needsFactory ? 1 : 0));
             long decideByMillis = DECIDE_BY_MILLIS[random.nextInt(DECIDE_BY_MILLIS.length)];
             RoundTerms.Builder terms = createRoundTerms(targetKw)
+                    .setWindow(WINDOWS.get(windowRandom.nextInt(windowCount)))
                     .setDeadlineMillis(DEADLINE + index)
                     .setDecideByMillis(decideByMillis == 0 ? 0 : DEADLINE + decideByMillis)
                     .setCapKw(random.nextInt(5) == 0 ? targetKw : 0);
@@ -112,10 +124,11 @@ class RandomExpiryTest {
         }
     }
 
-    @Test
-    void expiresNoRoundThatVersion4Finalizes() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void expiresNoRoundThatVersion4Finalizes(int windowCount) {
         Seeds.checkAll(60, seed -> {
-            var version5 = new Workload(seed, Rules.VERSION_5);
+            var version5 = new Workload(seed, Rules.VERSION_5, windowCount);
 
             assertThat(listRegressedRoundIds(seed, version5))
                     .as("rounds that finalize under version 4 and expire under version 5")
@@ -126,19 +139,19 @@ class RandomExpiryTest {
     }
 
     /**
-     * Expected failure, and the only two of the first 2,500 seeds. A round with time to spare awaits an earlier round's request,
-     * and so delays one whose {@code decide_by} is 200 ms after the deadline.
+     * Expected failure, and the only two of the first 2,500 seeds with one window. A round with time to spare awaits an earlier
+     * round's request, and so delays one whose {@code decide_by} is 200 ms after the deadline.
      */
     @ParameterizedTest
     @ValueSource(longs = {2_062, 2_497})
     @Tag("known-issue")
     void expiresARoundBehindARivalThatAwaitedAnEarlierRequest(long seed) {
-        assertThat(listRegressedRoundIds(seed, new Workload(seed, Rules.VERSION_5)))
+        assertThat(listRegressedRoundIds(seed, new Workload(seed, Rules.VERSION_5, /* windowCount= */ 1)))
                 .hasSize(1);
     }
 
     private static List<String> listRegressedRoundIds(long seed, Workload version5) {
-        var version4 = new Workload(seed, Rules.VERSION_4);
+        var version4 = new Workload(seed, Rules.VERSION_4, version5.windowCount);
         version4.runRounds();
         version5.runRounds();
         List<String> finalizedIds = version4.listRoundIds(round -> round.getStatus() == ROUND_STATUS_FINALIZED);
