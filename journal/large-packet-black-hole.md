@@ -17,4 +17,6 @@ largest, up to 16 KiB, or after an hour, or when the relay is silent for 3 s. A 
 **Cost.** After an ordinary partition, slices travel twice until the first large one, for an hour at most. The first burst on such a path still waits for the relay, and so does the first after an hour without one.
 
 **Tests.** In `PartialCutTest`, `deliversLaterBurstsThroughTheRelayIfTheDirectPathLosesOnlyLargeFrames` requires 300 ms of every later burst, and took 1,878 ms without the fix.
-`cancelsTheRelayOnceTheDirectPathHasDeliveredALargeFrame` checks that the duplicates end. The fix did not run on real processes.
+`cancelsTheRelayOnceTheDirectPathHasDeliveredALargeFrame` checks that the duplicates end.
+A model that tested the fix ran it on real processes, with a sender and a relay of 0.4.0. After a partition the stream returned to the direct path, and the relay's idle traffic returned to its earlier level after two bursts.
+With packets above 1,450 bytes dropped, four bursts and four pledges arrived through the relay.
