@@ -16,8 +16,8 @@ The organization's history then contradicts its peer's.
 | Status | Tells peers that it is current | Sends messages |
 | --- | --- | --- |
 | It has caught up since its start | As before | Yes |
-| It has not, and hears a member that has | No | No |
-| It has not, and hears none | As before | Only if its disk has had a Raft term, which a restored backup has not |
+| It has not, and hears a member that has, unless that one is [behind without a leader](restarted-replica-withholds-outcome.md) | No | No |
+| It has not, and hears none | As before | Only if its disk had a Raft term [at the start](abandoned-backup-sends-after-joining.md), which a restored backup has not |
 
 In the last case a peer's certificate still halts it, but the replica cannot know who is wrong. Its message now says so, and gives both actions.
 

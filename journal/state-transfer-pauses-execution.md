@@ -17,5 +17,6 @@ The transfer never ended. A backlog on the source's connection now counts too. A
 Seed 3586 passed before this fix too, because later changes had shifted its faults. So I added the check that ends an impossible attempt to release 0.4.0, where the seed fails, and it passed there.
 
 `RestoredArchiveMajorityTest` had relied on the pause: its restored replicas waited 10 s for a third answer. They now execute the foreign block and halt there. That block therefore has a valid certificate now, as an abandoned one has.
+A reviewer found that this case then passed with the archive check removed, which it had detected before. `refutesAForeignBlockOnceTheThirdReplicaReturns` stalls the execution, and fails without the check.
 
 **Cost** (argued). After a source's silence, a replica can fetch blocks that it then skips.

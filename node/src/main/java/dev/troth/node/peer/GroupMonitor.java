@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * election does not make receivers switch. Runs on the sending executor.
  *
  * <p>A replica that has not caught up since its start may hold blocks that a site recovery has abandoned. Its height means nothing to
- * one that has caught up, and it leaves the streams to such a replica.
+ * one that has caught up, and it leaves the streams to such a replica. Neither applies if that one has no leader and no later term.
  */
 final class GroupMonitor {
     /** Counted in ticks, not time, so that a pause of this replica does not make the others look silent. */
@@ -31,7 +31,7 @@ final class GroupMonitor {
 
     private static final int SURVEY_EXPIRY_TICKS = 5;
 
-    private record Report(long tick, MemberStatus status) {}
+    private record Report(long tick, MemberStatus status, boolean isLeaderless, long term) {}
 
     private final PeerContext context;
     private final Map<String, Report> lastReports = new HashMap<>();
@@ -41,7 +41,7 @@ final class GroupMonitor {
     private final ArrayDeque<Long> groupHeights = new ArrayDeque<>();
 
     private HistoryStatus historyStatus = HistoryStatus.RESTORED;
-    private boolean hearsConfirmedMember;
+    private boolean defersToMember;
     private long tickCount;
     private boolean current;
     /** The first tick that no {@link PeerSurvey} of this group affects. */
@@ -68,7 +68,7 @@ final class GroupMonitor {
         surveyEndTick = tickCount + SURVEY_EXPIRY_TICKS;
     }
 
-    void onTick(GroupReportOrBuilder ownReport, HistoryStatus ownStatus) {
+    void onTick(GroupReportOrBuilder ownReport, HistoryStatus ownStatus, long initialTerm) {
         tickCount++;
         historyStatus = ownStatus;
         groupHeights.addLast(getGroupHeight());
@@ -79,14 +79,14 @@ final class GroupMonitor {
         memberStatuses =
                 keySet.getMembersList().stream().map(this::describeMember).toList();
         maxReportedHeight = Math.max(getGroupHeight(), ownReport.getCertifiedHeight());
-        hearsConfirmedMember =
-                streamRecentReports(lastConfirmedReports).findAny().isPresent();
+        defersToMember = streamRecentReports(lastConfirmedReports)
+                .anyMatch(report -> !isBehindWithoutLeader(report, initialTerm));
         long heardCount =
                 memberStatuses.stream().filter(MemberStatus::getReporting).count();
         current = heardCount >= KeySets.getQuorum(keySet)
                 && context.getHeight() >= requiredHeight
                 && tickCount >= surveyEndTick
-                && (historyStatus == HistoryStatus.CONFIRMED || !hearsConfirmedMember);
+                && (historyStatus == HistoryStatus.CONFIRMED || !defersToMember);
         currentTickCount = current ? currentTickCount + 1 : 0;
     }
 
@@ -102,11 +102,11 @@ final class GroupMonitor {
         return current && (currentTickCount > MAX_LAG_TICKS || context.getHeight() >= getGroupHeight());
     }
 
-    /** Without a member that has caught up, a replica that has kept its disk still delivers what it has certified. */
+    /** Without a member that can serve the streams instead, a replica that has kept its disk still delivers what it has certified. */
     boolean maySendMessages() {
         return switch (historyStatus) {
             case RESTORED -> false;
-            case UNCONFIRMED -> !hearsConfirmedMember;
+            case UNCONFIRMED -> !defersToMember;
             case CONFIRMED -> true;
         };
     }
@@ -121,11 +121,30 @@ final class GroupMonitor {
         return maxReportedHeight;
     }
 
+    /**
+     * Returns whether the sender of {@code report} lacks this replica's last blocks, and has no leader from which to get them. It has not
+     * abandoned them, because a site recovery raises the term.
+     */
+    private boolean isBehindWithoutLeader(Report report, long initialTerm) {
+        return report.isLeaderless()
+                && report.term() <= initialTerm
+                && report.status().getCertifiedHeight() < context.getHeight();
+    }
+
     private long getGroupHeight() {
-        return streamRecentReports(historyStatus == HistoryStatus.CONFIRMED ? lastConfirmedReports : lastReports)
+        return Stream.concat(
+                        streamRecentReports(lastConfirmedReports),
+                        streamRecentReports(lastReports).filter(this::countsIfUnconfirmed))
                 .mapToLong(report -> report.status().getCertifiedHeight())
                 .max()
                 .orElse(0);
+    }
+
+    /** Without a leader, the sender of {@code report} may never catch up, and peers must get its last blocks from it. */
+    private boolean countsIfUnconfirmed(Report report) {
+        Report own = lastReports.get(context.getReplicaId());
+        return historyStatus != HistoryStatus.CONFIRMED
+                || (own != null && own.isLeaderless() && report.term() >= own.term());
     }
 
     /** Omits this replica's own report. */
@@ -148,7 +167,7 @@ final class GroupMonitor {
         if (report.hasHeapBytes()) {
             status.setHeapBytes(report.getHeapBytes());
         }
-        var received = new Report(tickCount, status.build());
+        var received = new Report(tickCount, status.build(), report.getLeaderless(), report.getTerm());
         lastReports.put(replicaId, received);
         if (!report.getUnconfirmed()) {
             lastConfirmedReports.put(replicaId, received);

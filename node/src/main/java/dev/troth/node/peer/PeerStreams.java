@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +86,8 @@ public final class PeerStreams implements Projection {
     private volatile long memoryDemandBytes;
     private volatile boolean hasCompleteCopy;
     private volatile Supplier<HistoryStatus> historyStatus = () -> HistoryStatus.CONFIRMED;
+    private volatile LongSupplier initialTerm = () -> 0;
+    private volatile LongSupplier currentTerm = () -> 0;
     private int sparePeerIndex;
     private long tickCount;
 
@@ -142,6 +145,12 @@ public final class PeerStreams implements Projection {
     /** Call it before {@link #start}. Any thread may call {@code status}. */
     public void setHistoryStatus(Supplier<HistoryStatus> status) {
         historyStatus = status;
+    }
+
+    /** Call it before {@link #start}. Both return a Raft term on any thread, and {@code initial} the one that the disk had at the start. */
+    public void setTerms(LongSupplier initial, LongSupplier current) {
+        initialTerm = initial;
+        currentTerm = current;
     }
 
     /** Call it before the first {@link #onCertified}. */
@@ -405,7 +414,7 @@ public final class PeerStreams implements Projection {
             group.onSurveying();
         }
         broadcastReport(report);
-        group.onTick(report, historyStatus.get());
+        group.onTick(report, historyStatus.get(), initialTerm.getAsLong());
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
@@ -459,6 +468,7 @@ public final class PeerStreams implements Projection {
                 .setArchivedHeight(history.getDurableHeight())
                 .setLeaderless(!context.getReception().confirmsLeader())
                 .setUnconfirmed(historyStatus.get() != HistoryStatus.CONFIRMED)
+                .setTerm(currentTerm.getAsLong())
                 .setIncomplete(!hasCompleteCopy);
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }

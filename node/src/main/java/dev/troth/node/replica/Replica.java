@@ -294,6 +294,7 @@ public final class Replica implements ReplicaService {
                 router,
                 stages.publish());
         peers.setHistoryStatus(readiness::getHistoryStatus);
+        peers.setTerms(log::getInitialTerm, () -> log.getStatus().term());
         peers.setContacts(config.peerContacts());
         peers.setReadBarrier(() -> readCertified(/* stale= */ false, history::getCertifiedHeight));
         addListener(peers);

@@ -52,6 +52,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private volatile @Nullable GroupMember member;
     private @Nullable Listener listener;
     private long reportedLeadingTerm;
+    private volatile long initialTerm;
     private volatile LogStatus status =
             new LogStatus(ReplicaRole.REPLICA_ROLE_RECOVERING, 0, null, 0, "reading the log from disk", List.of());
 
@@ -101,6 +102,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     certifiedHeight,
                     logListener::readArchivedBlock,
                     logListener::hasSigningKey);
+            initialTerm = started.getStatus().term();
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRounds();
@@ -257,6 +259,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public LogStatus getStatus() {
         return status;
+    }
+
+    @Override
+    public long getInitialTerm() {
+        return initialTerm;
     }
 
     private CompletableFuture<Void> applyDeclaration(

@@ -120,6 +120,9 @@ public interface ReplicatedLog {
 
     LogStatus getStatus();
 
+    /** Returns the Raft term that the disk had at the start, or 0 if it had none or has not been read yet. Thread-safe. */
+    long getInitialTerm();
+
     /** Called serially on the log's own executor, which the listener must not block. */
     interface Listener {
         /** A leader has sent {@code block}, which is not yet durable here and may never be committed. */

@@ -128,7 +128,7 @@ public final class Readiness {
         if (hasCaughtUpOnce()) {
             return HistoryStatus.CONFIRMED;
         }
-        return log.getStatus().term() == 0 ? HistoryStatus.RESTORED : HistoryStatus.UNCONFIRMED;
+        return log.getInitialTerm() == 0 ? HistoryStatus.RESTORED : HistoryStatus.UNCONFIRMED;
     }
 
     /** Answers nothing before a block above {@code height} is published. Call it on the publish executor, unless {@link #hasCaughtUpOnce}. */

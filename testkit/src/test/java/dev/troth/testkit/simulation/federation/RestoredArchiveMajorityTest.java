@@ -84,6 +84,22 @@ class RestoredArchiveMajorityTest extends TwoOrganizationScenario {
                 .hasStackTraceContaining("diverged at height=" + BACKUP_HEIGHT);
     }
 
+    /** The execution cannot find the foreign block first, so only the check before a state transfer can. */
+    @Test
+    void refutesAForeignBlockOnceTheThirdReplicaReturns() {
+        replaceLastBackupHeader();
+        Runnable restart = getHomeReplica(2).beginOutage(SimulatedMachine::crash);
+        for (int index : List.of(3, 4)) {
+            restoreBackup(index);
+            getHomeReplica(index).getMachine().stallThreads("fold"::equals, ofSeconds(40));
+        }
+        simulation.runFor(ofSeconds(10));
+        restart.run();
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(20)))
+                .hasStackTraceContaining("have different blocks at height=" + BACKUP_HEIGHT);
+    }
+
     private void restoreTwoReplicasDuringOutage() {
         Runnable restart = getHomeReplica(2).beginOutage(SimulatedMachine::crash);
         restoreBackup(3);

@@ -702,6 +702,31 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
     }
 
+    /** The restored replica gets the group's term before any member has caught up, and before its archive is compared. */
+    @Test
+    void sendsNoMessageOfAnAbandonedBackupWhileTheOtherMembersStart() {
+        certifyUnseenBlocks();
+        SimulatedStorage.Snapshot backup = takeSnapshot(pair.getFirst());
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        appendBlocks(survivor, "continued", 5);
+        simulation.runFor(ofSeconds(5));
+        List<SimulatedReplica> others = List.of(survivor, restored.getLast());
+        List<Runnable> restarts = others.stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        long receivedHeight = getReceivedHeight();
+        restoreBackup(restored.getFirst(), backup);
+
+        restarts.forEach(Runnable::run);
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(20)))
+                .hasMessageContaining(restored.getFirst().getId() + " halted");
+        assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+    }
+
     @Test
     void servesBesideALostHostThatStartsAgainWithManyAbandonedBlocks() {
         network.isolate(listMachines(pair));
