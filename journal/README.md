@@ -6,15 +6,15 @@
 [checkpoint-tail](checkpoint-tail.md), [closing-evaluation](closing-evaluation.md), [common-deadline-at-the-home](common-deadline-at-the-home.md),
 [common-deadline-collapse](common-deadline-collapse.md), [confirmations-alternate-forever](confirmations-alternate-forever.md), [contended-rounds](contended-rounds.md),
 [early-lock-of-false-condition](early-lock-of-false-condition.md), [early-request-blocks-a-sibling](early-request-blocks-a-sibling.md), [early-requests](early-requests.md),
-[early-requests-exceed-a-slice](early-requests-exceed-a-slice.md), [early-taken-vote](early-taken-vote.md), [finalization-at-window-end](finalization-at-window-end.md),
-[firm-confirmation](firm-confirmation.md), [fresh-confirmation](fresh-confirmation.md), [freshness-bound-doubles](freshness-bound-doubles.md), [hard-limits](hard-limits.md),
-[idle-waiters](idle-waiters.md), [large-rounds](large-rounds.md), [level-triggered-closing](level-triggered-closing.md), [locks-preceded-grants](locks-preceded-grants.md),
-[packing-search](packing-search.md), [partition-changes-outcome](partition-changes-outcome.md), [pinned-rules-version-3](pinned-rules-version-3.md),
-[pledge-taken-by-an-intent](pledge-taken-by-an-intent.md), [precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md),
-[reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md), [reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md),
-[refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md), [refresh-without-the-distant-owner](refresh-without-the-distant-owner.md),
-[slow-home-restarts-grace](slow-home-restarts-grace.md), [small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md),
-[warm-up](warm-up.md)
+[early-requests-exceed-a-slice](early-requests-exceed-a-slice.md), [early-taken-vote](early-taken-vote.md), [expiry-by-a-wait-for-priority](expiry-by-a-wait-for-priority.md),
+[finalization-at-window-end](finalization-at-window-end.md), [firm-confirmation](firm-confirmation.md), [fresh-confirmation](fresh-confirmation.md),
+[freshness-bound-doubles](freshness-bound-doubles.md), [hard-limits](hard-limits.md), [idle-waiters](idle-waiters.md), [large-rounds](large-rounds.md),
+[level-triggered-closing](level-triggered-closing.md), [locks-preceded-grants](locks-preceded-grants.md), [packing-search](packing-search.md),
+[partition-changes-outcome](partition-changes-outcome.md), [pinned-rules-version-3](pinned-rules-version-3.md), [pledge-taken-by-an-intent](pledge-taken-by-an-intent.md),
+[precommitted-round-over-a-slow-link](precommitted-round-over-a-slow-link.md), [reason-counts-unconfirmed-pledges](reason-counts-unconfirmed-pledges.md),
+[reassignment-parks-during-confirmation](reassignment-parks-during-confirmation.md), [refresh-waits-for-unneeded-answer](refresh-waits-for-unneeded-answer.md),
+[refresh-without-the-distant-owner](refresh-without-the-distant-owner.md), [slow-home-restarts-grace](slow-home-restarts-grace.md),
+[small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md), [warm-up](warm-up.md)
 
 ## Conditions and caps
 
@@ -25,8 +25,9 @@
 [earlier-loss-uses-up-standby-wait](earlier-loss-uses-up-standby-wait.md), [home-outage-inverts-merit-order](home-outage-inverts-merit-order.md),
 [max-kw-aborts-a-round-that-fits](max-kw-aborts-a-round-that-fits.md), [stand-down-despite-sufficient-standby](stand-down-despite-sufficient-standby.md),
 [standby-call-misses-the-target](standby-call-misses-the-target.md), [standby-ignores-a-lost-condition](standby-ignores-a-lost-condition.md),
-[standby-rests-on-overdue-owner](standby-rests-on-overdue-owner.md), [standby-search-with-total-conditions](standby-search-with-total-conditions.md),
-[standby-wait-passes-the-start](standby-wait-passes-the-start.md)
+[standby-rests-on-an-unassured-effect](standby-rests-on-an-unassured-effect.md), [standby-rests-on-overdue-owner](standby-rests-on-overdue-owner.md),
+[standby-search-beside-an-unsupportive-effect](standby-search-beside-an-unsupportive-effect.md),
+[standby-search-with-total-conditions](standby-search-with-total-conditions.md), [standby-wait-passes-the-start](standby-wait-passes-the-start.md)
 
 ## Resources and escrow
 
@@ -41,34 +42,39 @@
 
 [acknowledgement-deadline-after-the-stand-down-limit](acknowledgement-deadline-after-the-stand-down-limit.md), [acknowledgement-expiry](acknowledgement-expiry.md),
 [active-effects-omit-stand-down](active-effects-omit-stand-down.md), [called-notice-overstates-remaining-kw](called-notice-overstates-remaining-kw.md),
-[decline-blocked-by-pending-change](decline-blocked-by-pending-change.md), [declines-and-notices](declines-and-notices.md),
-[deferred-effect-on-a-retired-owner](deferred-effect-on-a-retired-owner.md), [deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
-[deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md), [detection-on-a-slow-link](detection-on-a-slow-link.md),
+[called-pledge-misses-target-lost](called-pledge-misses-target-lost.md), [decline-blocked-by-pending-change](decline-blocked-by-pending-change.md),
+[declines-and-notices](declines-and-notices.md), [deferred-effect-on-a-retired-owner](deferred-effect-on-a-retired-owner.md),
+[deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
+[deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
+[deferred-effects-beside-contingencies](deferred-effects-beside-contingencies.md), [detection-on-a-slow-link](detection-on-a-slow-link.md),
 [effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
 [effects-overstated-remaining-power](effects-overstated-remaining-power.md), [former-agent-never-told-to-stop](former-agent-never-told-to-stop.md),
-[healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md), [last-message-can-be-lost](last-message-can-be-lost.md),
-[outage-after-a-stand-down](outage-after-a-stand-down.md), [outage-leaves-pledges](outage-leaves-pledges.md), [responses-before-due-timers](responses-before-due-timers.md),
-[silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md), [unreachable-owners](unreachable-owners.md),
-[warning-ahead-of-its-notice](warning-ahead-of-its-notice.md), [warnings-by-default](warnings-by-default.md)
+[healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md), [home-delays-its-own-notice](home-delays-its-own-notice.md),
+[last-message-can-be-lost](last-message-can-be-lost.md), [moved-stand-down-is-erased](moved-stand-down-is-erased.md),
+[no-warning-while-an-early-notice-waits](no-warning-while-an-early-notice-waits.md), [outage-after-a-stand-down](outage-after-a-stand-down.md),
+[outage-leaves-pledges](outage-leaves-pledges.md), [responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md),
+[stall-outlasts-window](stall-outlasts-window.md), [unreachable-owners](unreachable-owners.md), [warning-ahead-of-its-notice](warning-ahead-of-its-notice.md),
+[warning-between-two-calls](warning-between-two-calls.md), [warnings-by-default](warnings-by-default.md)
 
 ## Replication
 
 [alternating-leaders](alternating-leaders.md), [blocked-log-output](blocked-log-output.md), [catch-up-over-narrow-link](catch-up-over-narrow-link.md),
-[early-commit](early-commit.md), [early-voter-commit-loses-a-block](early-voter-commit-loses-a-block.md),
-[election-over-long-round-trip](election-over-long-round-trip.md), [false-rebuild-after-state-transfer](false-rebuild-after-state-transfer.md),
-[handovers-on-equal-links](handovers-on-equal-links.md), [lagging-follower-is-ready](lagging-follower-is-ready.md), [leader-failover](leader-failover.md),
-[leader-uplink](leader-uplink.md), [lossy-leader](lossy-leader.md), [microraft-integration](microraft-integration.md),
-[narrow-leader-link](narrow-leader-link.md), [probe-decreases-commit-index](probe-decreases-commit-index.md), [queued-route](queued-route.md),
-[reads-through-the-leader](reads-through-the-leader.md), [replica-health](replica-health.md), [replica-pipeline](replica-pipeline.md),
-[restart-loop-stalls-sources](restart-loop-stalls-sources.md), [snapshot-over-long-round-trip](snapshot-over-long-round-trip.md),
-[source-restart-during-state-transfer](source-restart-during-state-transfer.md), [stale-rejection-logs-an-error](stale-rejection-logs-an-error.md),
-[stalled-disk-readiness](stalled-disk-readiness.md), [stalled-leader-store](stalled-leader-store.md),
-[sudden-round-trip-increase](sudden-round-trip-increase.md), [uncertified-stall](uncertified-stall.md)
+[early-commit](early-commit.md), [early-voter-commit-loses-a-block](early-voter-commit-loses-a-block.md), [election-over-long-round-trip](election-over-long-round-trip.md),
+[false-rebuild-after-state-transfer](false-rebuild-after-state-transfer.md), [handovers-on-equal-links](handovers-on-equal-links.md),
+[lagging-follower-is-ready](lagging-follower-is-ready.md), [leader-failover](leader-failover.md), [leader-uplink](leader-uplink.md), [lossy-leader](lossy-leader.md),
+[microraft-integration](microraft-integration.md), [narrow-leader-link](narrow-leader-link.md), [probe-decreases-commit-index](probe-decreases-commit-index.md),
+[queued-route](queued-route.md), [reads-through-the-leader](reads-through-the-leader.md), [replica-health](replica-health.md), [replica-pipeline](replica-pipeline.md),
+[restart-loop-stalls-sources](restart-loop-stalls-sources.md), [slow-exit-after-sigterm](slow-exit-after-sigterm.md),
+[snapshot-over-long-round-trip](snapshot-over-long-round-trip.md), [source-restart-during-state-transfer](source-restart-during-state-transfer.md),
+[sources-lose-the-checkpoint](sources-lose-the-checkpoint.md), [stale-rejection-logs-an-error](stale-rejection-logs-an-error.md),
+[stalled-disk-readiness](stalled-disk-readiness.md), [stalled-leader-store](stalled-leader-store.md), [state-transfer-pauses-execution](state-transfer-pauses-execution.md),
+[state-transfer-under-load](state-transfer-under-load.md), [sudden-round-trip-increase](sudden-round-trip-increase.md), [uncertified-stall](uncertified-stall.md)
 
 ## Storage and backups
 
-[abandoned-archive-repair](abandoned-archive-repair.md), [abandoned-backup-confirmed](abandoned-backup-confirmed.md), [altered-backup](altered-backup.md),
-[archive-read-error](archive-read-error.md), [archive-scrub](archive-scrub.md), [block-archive](block-archive.md),
+[abandoned-archive-repair](abandoned-archive-repair.md), [abandoned-backup-blames-the-group](abandoned-backup-blames-the-group.md),
+[abandoned-backup-confirmed](abandoned-backup-confirmed.md), [abandoned-backup-sends-after-joining](abandoned-backup-sends-after-joining.md),
+[altered-backup](altered-backup.md), [archive-read-error](archive-read-error.md), [archive-scrub](archive-scrub.md), [block-archive](block-archive.md),
 [block-discarded-before-spare-copy](block-discarded-before-spare-copy.md), [block-transfer](block-transfer.md), [certified-formats](certified-formats.md),
 [correct-backup-halted](correct-backup-halted.md), [damaged-last-log-record](damaged-last-log-record.md), [deleted-archive-segment](deleted-archive-segment.md),
 [deleted-spare-directory](deleted-spare-directory.md), [failed-archive-sync](failed-archive-sync.md), [failed-backup-sync](failed-backup-sync.md),
@@ -89,14 +95,15 @@
 
 ## Membership and disk declarations
 
-[add-accepts-recreated-replica](add-accepts-recreated-replica.md), [add-ignores-replaces](add-ignores-replaces.md), [copied-cluster-directory](copied-cluster-directory.md),
-[corrected-address-stops-replica](corrected-address-stops-replica.md), [damaged-owner-file](damaged-owner-file.md),
+[abandoned-key-set-spreads](abandoned-key-set-spreads.md), [add-accepts-recreated-replica](add-accepts-recreated-replica.md), [add-ignores-replaces](add-ignores-replaces.md),
+[copied-cluster-directory](copied-cluster-directory.md), [corrected-address-stops-replica](corrected-address-stops-replica.md), [damaged-owner-file](damaged-owner-file.md),
 [declaration-beside-a-silent-peer](declaration-beside-a-silent-peer.md), [declaration-beside-a-survivor](declaration-beside-a-survivor.md),
 [declaration-disk-error](declaration-disk-error.md), [declaration-of-a-cut-log](declaration-of-a-cut-log.md),
 [first-launch-record-ignores-home](first-launch-record-ignores-home.md), [lost-log-halt](lost-log-halt.md), [malformed-member-address](malformed-member-address.md),
 [peer-refuses-readded-replicas](peer-refuses-readded-replicas.md), [removal-before-blocks-are-copied](removal-before-blocks-are-copied.md),
 [replacement-crash](replacement-crash.md), [replayed-declaration](replayed-declaration.md), [replica-ignores-returned-members](replica-ignores-returned-members.md),
-[replica-recovery](replica-recovery.md), [restart-beside-a-dead-member](restart-beside-a-dead-member.md), [rollback-halt-after-restart](rollback-halt-after-restart.md),
+[replica-recovery](replica-recovery.md), [restart-beside-a-dead-member](restart-beside-a-dead-member.md),
+[returned-host-stops-recovered-site](returned-host-stops-recovered-site.md), [rollback-halt-after-restart](rollback-halt-after-restart.md),
 [rollback-with-equal-message-count](rollback-with-equal-message-count.md), [second-first-start](second-first-start.md),
 [shared-membership-directory](shared-membership-directory.md), [site-recovery-waits-for-removed-replica](site-recovery-waits-for-removed-replica.md),
 [snapshot-beside-a-removed-dead-member](snapshot-beside-a-removed-dead-member.md), [stale-groups](stale-groups.md),
@@ -111,14 +118,14 @@
 
 ## Links between organizations
 
-[admission-after-replacements](admission-after-replacements.md), [answers-after-retirement](answers-after-retirement.md),
-[backlog-on-narrow-link](backlog-on-narrow-link.md), [distant-peer-unreachable](distant-peer-unreachable.md),
-[empty-replica-confirms-leader](empty-replica-confirms-leader.md), [hosts-with-several-addresses](hosts-with-several-addresses.md),
-[idle-relay-unknown](idle-relay-unknown.md), [key-change-during-retirement](key-change-during-retirement.md),
-[large-packet-black-hole](large-packet-black-hole.md), [oversized-vote-batch](oversized-vote-batch.md), [peer-flow-control](peer-flow-control.md),
-[peer-links](peer-links.md), [peer-misses-replacements](peer-misses-replacements.md), [proxied-relay](proxied-relay.md),
-[relay-on-delayed-link](relay-on-delayed-link.md), [relay-on-narrow-link](relay-on-narrow-link.md), [relay-with-one-replica](relay-with-one-replica.md),
-[stopped-home-reachable](stopped-home-reachable.md), [stream-on-delayed-link](stream-on-delayed-link.md)
+[admission-after-replacements](admission-after-replacements.md), [answers-after-retirement](answers-after-retirement.md), [backlog-on-narrow-link](backlog-on-narrow-link.md),
+[distant-peer-unreachable](distant-peer-unreachable.md), [empty-replica-confirms-leader](empty-replica-confirms-leader.md),
+[hosts-with-several-addresses](hosts-with-several-addresses.md), [idle-relay-unknown](idle-relay-unknown.md), [key-change-during-retirement](key-change-during-retirement.md),
+[large-packet-black-hole](large-packet-black-hole.md), [oversized-vote-batch](oversized-vote-batch.md), [peer-flow-control](peer-flow-control.md), [peer-links](peer-links.md),
+[peer-misses-replacements](peer-misses-replacements.md), [proxied-relay](proxied-relay.md), [relay-on-delayed-link](relay-on-delayed-link.md),
+[relay-on-narrow-link](relay-on-narrow-link.md), [relay-with-one-replica](relay-with-one-replica.md),
+[restarted-replica-withholds-outcome](restarted-replica-withholds-outcome.md), [stopped-home-reachable](stopped-home-reachable.md),
+[stream-on-delayed-link](stream-on-delayed-link.md)
 
 ## Keys, tokens and access
 
@@ -139,20 +146,21 @@
 
 [abandoned-puts](abandoned-puts.md), [api-service](api-service.md), [bare-http-errors](bare-http-errors.md), [definite-errors](definite-errors.md),
 [definite-results](definite-results.md), [dot-segment-names](dot-segment-names.md), [early-streams-close-the-connection](early-streams-close-the-connection.md),
-[effect-page-without-byte-limit](effect-page-without-byte-limit.md), [feed-at-a-deadline](feed-at-a-deadline.md), [http-1-0-refused](http-1-0-refused.md),
-[http2-writability](http2-writability.md), [idle-connections](idle-connections.md), [outage-burst-blocks-reads](outage-burst-blocks-reads.md),
-[outcome-stream](outcome-stream.md), [reads-and-the-fold](reads-and-the-fold.md), [resource-checks-block-reads](resource-checks-block-reads.md), [round-feed](round-feed.md),
-[round-feed-relative-start](round-feed-relative-start.md), [stale-last-page](stale-last-page.md), [stale-read-after-a-pause](stale-read-after-a-pause.md),
-[stale-withdrawal-answer](stale-withdrawal-answer.md), [stream-starves-healthy-home](stream-starves-healthy-home.md), [stream-unreadable-pledge](stream-unreadable-pledge.md)
+[effect-page-without-byte-limit](effect-page-without-byte-limit.md), [feed-at-a-deadline](feed-at-a-deadline.md), [home-view-omits-own-fields](home-view-omits-own-fields.md),
+[http-1-0-refused](http-1-0-refused.md), [http2-writability](http2-writability.md), [idle-connections](idle-connections.md),
+[outage-burst-blocks-reads](outage-burst-blocks-reads.md), [outcome-stream](outcome-stream.md), [reads-and-the-fold](reads-and-the-fold.md),
+[resource-checks-block-reads](resource-checks-block-reads.md), [round-feed](round-feed.md), [round-feed-relative-start](round-feed-relative-start.md),
+[stale-last-page](stale-last-page.md), [stale-read-after-a-pause](stale-read-after-a-pause.md), [stale-withdrawal-answer](stale-withdrawal-answer.md),
+[stream-starves-healthy-home](stream-starves-healthy-home.md), [stream-unreadable-pledge](stream-unreadable-pledge.md)
 
 ## Memory and overload
 
 [api-memory](api-memory.md), [bounded-memory](bounded-memory.md), [certificates-retain-blocks](certificates-retain-blocks.md), [crowded-resource](crowded-resource.md),
-[deferred-announcement-not-shown](deferred-announcement-not-shown.md), [heap-too-small-for-the-group](heap-too-small-for-the-group.md),
-[limits-exceed-heap](limits-exceed-heap.md), [one-subject-fills-round-limit](one-subject-fills-round-limit.md), [overload](overload.md),
-[overload-makes-pledges-late](overload-makes-pledges-late.md), [oversized-condition-parsed-whole](oversized-condition-parsed-whole.md),
-[repeated-keys-exhaust-heap](repeated-keys-exhaust-heap.md), [retired-rounds-exhaust-heap](retired-rounds-exhaust-heap.md),
-[round-reads-exhaust-heap](round-reads-exhaust-heap.md)
+[deferred-announcement-not-shown](deferred-announcement-not-shown.md), [exit-during-the-warm-up](exit-during-the-warm-up.md),
+[heap-too-small-for-the-group](heap-too-small-for-the-group.md), [limits-exceed-heap](limits-exceed-heap.md),
+[one-subject-fills-round-limit](one-subject-fills-round-limit.md), [overload](overload.md), [overload-makes-pledges-late](overload-makes-pledges-late.md),
+[oversized-condition-parsed-whole](oversized-condition-parsed-whole.md), [repeated-keys-exhaust-heap](repeated-keys-exhaust-heap.md),
+[retired-rounds-exhaust-heap](retired-rounds-exhaust-heap.md), [round-reads-exhaust-heap](round-reads-exhaust-heap.md)
 
 ## Upgrades
 
@@ -163,13 +171,14 @@
 
 ## Audit
 
-[audit](audit.md), [audit-beside-running-backup](audit-beside-running-backup.md), [audit-ignores-abandoned-grant](audit-ignores-abandoned-grant.md),
-[audit-of-an-abandoned-round](audit-of-an-abandoned-round.md), [audit-selects-archive-with-gaps](audit-selects-archive-with-gaps.md),
-[audit-without-the-home](audit-without-the-home.md), [control-characters-in-csv](control-characters-in-csv.md), [cut-bundle-height](cut-bundle-height.md),
-[delayed-notice-accusation](delayed-notice-accusation.md), [explanation-ignores-lost-activation](explanation-ignores-lost-activation.md),
-[explanation-inherited-decline](explanation-inherited-decline.md), [export-refused-by-its-own-charge](export-refused-by-its-own-charge.md),
-[failed-export-destroyed-bundle](failed-export-destroyed-bundle.md), [false-reasons-in-explain](false-reasons-in-explain.md), [history-index](history-index.md),
-[history-index-locks](history-index-locks.md), [notice-audit-beside-standby](notice-audit-beside-standby.md),
+[audit](audit.md), [audit-after-a-retirement](audit-after-a-retirement.md), [audit-beside-running-backup](audit-beside-running-backup.md),
+[audit-ignores-abandoned-grant](audit-ignores-abandoned-grant.md), [audit-of-an-abandoned-round](audit-of-an-abandoned-round.md),
+[audit-selects-archive-with-gaps](audit-selects-archive-with-gaps.md), [audit-without-the-home](audit-without-the-home.md),
+[control-characters-in-csv](control-characters-in-csv.md), [cut-bundle-height](cut-bundle-height.md), [delayed-notice-accusation](delayed-notice-accusation.md),
+[explanation-ignores-lost-activation](explanation-ignores-lost-activation.md), [explanation-inherited-decline](explanation-inherited-decline.md),
+[export-refused-by-its-own-charge](export-refused-by-its-own-charge.md), [failed-export-destroyed-bundle](failed-export-destroyed-bundle.md),
+[false-reasons-in-explain](false-reasons-in-explain.md), [history-index](history-index.md), [history-index-locks](history-index-locks.md),
+[index-of-an-earlier-release](index-of-an-earlier-release.md), [notice-audit-beside-standby](notice-audit-beside-standby.md),
 [participant-bundle-blames-wrong-pledge](participant-bundle-blames-wrong-pledge.md), [participant-bundle-settles-early](participant-bundle-settles-early.md),
 [substituted-archive](substituted-archive.md), [unissued-effects-in-audit](unissued-effects-in-audit.md)
 
@@ -179,25 +188,26 @@
 [example-agents-locked-energy](example-agents-locked-energy.md), [example-agents-lost-condition](example-agents-lost-condition.md),
 [example-agents-refused-offer](example-agents-refused-offer.md), [example-agents-slow-start](example-agents-slow-start.md),
 [example-agents-stale-terms](example-agents-stale-terms.md), [example-agents-stop](example-agents-stop.md), [example-agents-truncated-view](example-agents-truncated-view.md),
-[example-agents-zero-offer](example-agents-zero-offer.md), [load-balancers](load-balancers.md), [python-client](python-client.md),
-[python-cut-off-replica](python-cut-off-replica.md), [python-read-after-write](python-read-after-write.md), [python-request-during-shutdown](python-request-during-shutdown.md),
-[python-short-timeout](python-short-timeout.md), [python-tuple-condition](python-tuple-condition.md),
-[runner-acknowledges-without-delivery](runner-acknowledges-without-delivery.md), [runner-declines-by-local-clock](runner-declines-by-local-clock.md),
+[example-agents-zero-offer](example-agents-zero-offer.md), [load-balancers](load-balancers.md),
+[pair-claims-twice-after-site-recovery](pair-claims-twice-after-site-recovery.md), [python-client](python-client.md), [python-cut-off-replica](python-cut-off-replica.md),
+[python-read-after-write](python-read-after-write.md), [python-request-during-shutdown](python-request-during-shutdown.md), [python-short-timeout](python-short-timeout.md),
+[python-tuple-condition](python-tuple-condition.md), [runner-acknowledges-without-delivery](runner-acknowledges-without-delivery.md),
+[runner-declines-across-site-recovery](runner-declines-across-site-recovery.md), [runner-declines-by-local-clock](runner-declines-by-local-clock.md),
 [runner-declines-delivered-effect](runner-declines-delivered-effect.md), [runner-dies-before-start](runner-dies-before-start.md),
 [runner-errors-stop-timers](runner-errors-stop-timers.md), [runner-keeps-lost-effect](runner-keeps-lost-effect.md),
 [runner-lost-acknowledgement-response](runner-lost-acknowledgement-response.md), [runner-own-warning-after-restart](runner-own-warning-after-restart.md),
 [runner-replay-delays-notices](runner-replay-delays-notices.md), [runner-restart-leaves-device-running](runner-restart-leaves-device-running.md),
 [runner-starts-cancelled-effect](runner-starts-cancelled-effect.md), [runner-stored-schedule](runner-stored-schedule.md), [sdk-dead-connections](sdk-dead-connections.md),
-[sdk-frame-log-race](sdk-frame-log-race.md), [sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md), [sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md),
-[sdk-slow-link-failover](sdk-slow-link-failover.md), [sdk-trust-anchors](sdk-trust-anchors.md), [sdk-update-lifts-agent-limits](sdk-update-lifts-agent-limits.md),
-[unverified-response-fields](unverified-response-fields.md)
+[sdk-frame-log-race](sdk-frame-log-race.md), [sdk-probe-with-revoked-token](sdk-probe-with-revoked-token.md),
+[sdk-returns-to-paused-replica](sdk-returns-to-paused-replica.md), [sdk-slow-link-failover](sdk-slow-link-failover.md), [sdk-trust-anchors](sdk-trust-anchors.md),
+[sdk-update-lifts-agent-limits](sdk-update-lifts-agent-limits.md), [unverified-response-fields](unverified-response-fields.md)
 
 ## The command and imports
 
 [cluster-commands-after-token-rotation](cluster-commands-after-token-rotation.md), [command-empty-values](command-empty-values.md),
-[command-misread-options](command-misread-options.md), [command-newer-than-replicas](command-newer-than-replicas.md),
-[command-short-timeout](command-short-timeout.md), [command-timeout-over-long-round-trip](command-timeout-over-long-round-trip.md),
-[csv-rows-mean-what-they-say](csv-rows-mean-what-they-say.md), [documented-leave-command](documented-leave-command.md),
+[command-misread-options](command-misread-options.md), [command-newer-than-replicas](command-newer-than-replicas.md), [command-short-timeout](command-short-timeout.md),
+[command-timeout-over-long-round-trip](command-timeout-over-long-round-trip.md), [csv-rows-mean-what-they-say](csv-rows-mean-what-they-say.md),
+[documented-leave-command](documented-leave-command.md), [expired-acknowledgement-not-shown](expired-acknowledgement-not-shown.md),
 [federation-endpoint-dropped-ca](federation-endpoint-dropped-ca.md), [host-name-with-trailing-dot](host-name-with-trailing-dot.md),
 [import-misread-rows](import-misread-rows.md), [import-of-a-deleted-resource](import-of-a-deleted-resource.md),
 [import-preview-ignores-agent-limits](import-preview-ignores-agent-limits.md), [import-reads-placeholders](import-reads-placeholders.md),
@@ -205,8 +215,8 @@
 [import-titles-and-shifted-cells](import-titles-and-shifted-cells.md), [outage-of-another-organizations-resource](outage-of-another-organizations-resource.md),
 [relative-resume-cursor](relative-resume-cursor.md), [resource-commands-and-the-ceiling](resource-commands-and-the-ceiling.md),
 [scheduled-stand-down-hides-lost-target](scheduled-stand-down-hides-lost-target.md), [stand-down-at-a-past-time](stand-down-at-a-past-time.md),
-[status-body-timeout](status-body-timeout.md), [token-creation-with-relative-expiry](token-creation-with-relative-expiry.md),
-[updates-unknown-home](updates-unknown-home.md), [valid-times-refused](valid-times-refused.md)
+[status-body-timeout](status-body-timeout.md), [token-creation-with-relative-expiry](token-creation-with-relative-expiry.md), [updates-unknown-home](updates-unknown-home.md),
+[valid-times-refused](valid-times-refused.md)
 
 ## OpenADR
 
@@ -246,12 +256,12 @@
 
 [bit-flip-undone-by-sync](bit-flip-undone-by-sync.md), [checker-accepts-premature-loss](checker-accepts-premature-loss.md),
 [checker-drops-votes-at-parking](checker-drops-votes-at-parking.md), [checker-rejects-declined-replacement](checker-rejects-declined-replacement.md),
-[checks-outside-ci](checks-outside-ci.md), [client-test-failover-race](client-test-failover-race.md),
-[clock-step-beside-dead-member](clock-step-beside-dead-member.md), [closing-oracles](closing-oracles.md), [history-checker](history-checker.md),
-[load-generator](load-generator.md), [model-checking](model-checking.md), [planted-bugs-older-java](planted-bugs-older-java.md),
-[promise-check](promise-check.md), [promise-check-ignores-answer-lifetime](promise-check-ignores-answer-lifetime.md), [simulation](simulation.md),
-[tests-that-race-deadlines](tests-that-race-deadlines.md), [unpinned-rules-version-2](unpinned-rules-version-2.md),
-[upgrade-check-compares-wording](upgrade-check-compares-wording.md), [version-2-oracles](version-2-oracles.md)
+[checks-outside-ci](checks-outside-ci.md), [client-test-failover-race](client-test-failover-race.md), [clock-step-beside-dead-member](clock-step-beside-dead-member.md),
+[closing-oracles](closing-oracles.md), [history-checker](history-checker.md), [late-warning-passes-the-checker](late-warning-passes-the-checker.md),
+[load-generator](load-generator.md), [model-checking](model-checking.md), [planted-bugs-older-java](planted-bugs-older-java.md), [promise-check](promise-check.md),
+[promise-check-ignores-answer-lifetime](promise-check-ignores-answer-lifetime.md), [promise-check-verdict](promise-check-verdict.md),
+[rejected-random-histories](rejected-random-histories.md), [simulation](simulation.md), [tests-that-race-deadlines](tests-that-race-deadlines.md),
+[unpinned-rules-version-2](unpinned-rules-version-2.md), [upgrade-check-compares-wording](upgrade-check-compares-wording.md), [version-2-oracles](version-2-oracles.md)
 
 ## Releases, operations and reviews
 
