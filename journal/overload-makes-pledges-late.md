@@ -87,7 +87,26 @@ The three tests fail without the fix. No rule changes.
 **A first version** proposed a block every 50 ms under any lag. Its three runs had 66, 72 and 97 refusals in the home's queue. In the last two, 5 and 39 of those had waited over 150 ms.
 But they had 4,289, 3,129 and 4,349 late pledges in all, against 2,126 before. Two shared their cores with a build or a test. The third had a third fewer blocks a second even before its first stall, on a busier host.
 So they do not show that the version was worse, but small blocks do cost throughput under saturation. The final version therefore keeps 50 ms for a stalled leader, and adds at most four blocks a second otherwise.
-**It was not measured on real processes.**
+
+**The final version on real processes.** A model that tested the fix alternated it with the same build without it. Three organizations of 3, without the warm-up, and the driver shared 4 cores of a host with a load average of 55 to 150:
+`bench aligned --grid --rate 300 --aligned-rounds 4000 --round-size 3 --preload-rate 1000 --setup-seconds 15 --ramp 5 --warmup 3 --seconds 14 --seed 3`.
+The rows are sorted by the median acknowledgement in the first 5.6 s, before the deadline, which stands for the CPU time that the run got.
+
+| Run | Fix | Acknowledgement before the deadline, ms | Late, of 4,508 pledges | Last effect, s | CPU s per 1,000 pledges |
+| --- | --- | --- | --- | --- | --- |
+| 3 | No | 349 | 56 | 1.8 | 11.7 |
+| 4 | Yes | 420 | 224 | 8.5 | 11.1 |
+| 2 | No | 428 | 208 | 2.6 | 11.6 |
+| 1 | Yes | 484 | 275 | 8.6 | 11.3 |
+| 6 | Yes | 554 | 301 | 7.3 | 11.4 |
+| 5 | No | 626 | 332 | 9.2 | 11.3 |
+
+The runs with the fix had more late pledges on average, 267 against 199, but they lie within the range of the others, and the count follows that median in both builds. So these runs show no gain, and cannot exclude a cost of that size.
+The last effect came after over 7 s in all three runs with the fix and in one without it. In the three of those whose logs were read, the busiest organization's store fell behind, and its next blocks had no `common_deadline_work`.
+That deserves a comparison on an idle machine. The fix stays for the three cases of its tests, in which every timely pledge was refused without it.
+
+**Another owner's pledges count for 15 s of a stall, not 30 s.** It then [reports the home as unreachable](stopped-home-reachable.md#heartbeats-without-progress), and refuses new pledges as retryable without holding capacity.
+That made the first form of the 25 s test fail, whose remote pledges came after 18 s. The test now sends remote pledges after 12 s and local ones after 18 s. Both cases fail without the fix.
 
 **Cost.** Up to 8 MiB and 240 blocks can be logged ahead of execution, where it was 1 MiB and 200. A later command waits behind them.
 

@@ -32,7 +32,7 @@ That fix left three cases, of which two had only been read. The simulation repro
 
 Each ends with `UNREACHABLE` after 15 s (`ReceptionStallTimer`), and with the first progress it is over.
 
-**Why 15 s.** A pledge that reaches a home during a long block is logged behind it and counts, so the 3 s of a silent route would have refused good pledges. The leader logs 10 s of such blocks,
+**Why 15 s.** A pledge that reaches a home during a long block is logged behind it and counts, so the 3 s of a silent route would have refused good pledges. The leader then logged 10 s of such blocks ([now 30 s](overload-makes-pledges-late.md#fixed-pledges-that-waited-at-the-home-during-a-common-deadline)),
 and the home's replicas refuse their own agents after 5 s. Testing whether the leader can still log a slice does not work: with few pledges it can do so for minutes, while each holds its capacity.
 
 **Cost.** No new field. After a stall of 15 s a new pledge gets a retryable 503, where it would have waited and might have counted. The time starts with the first message of any peer, and pledges of those first 15 s still hold their capacity until the home answers.

@@ -2,7 +2,7 @@ package dev.troth.node.peer;
 
 /** Measures for how long received input has made no progress. The duration is a sum of ticks, so a pause does not count. */
 final class ReceptionStallTimer {
-    /** A pledge counts if it is logged behind a long block, and a leader logs 10 s of blocks behind one. */
+    /** Half of the 30 s for which a leader logs pledges behind a long block. Each of those holds its capacity meanwhile. */
     private static final long TIMEOUT_MILLIS = 15_000;
 
     private long lastPosition;

@@ -14,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One block takes seconds on every replica of an organization, as the closing of a very large round does. */
@@ -69,22 +70,29 @@ class LongBlockTest extends AgentScenario {
         assertCommitted(getReplica(0), "org-2:plant");
     }
 
-    /** A very large checkpoint stalls the seal stage for that long. */
-    @Test
-    void acceptsThePledgesThatReachABusyHomeLateInAStallOf25Seconds() {
+    /**
+     * A very large checkpoint stalls the seal stage for that long. After 15 s of it, another owner reports the home as
+     * unreachable and refuses new pledges, so its pledges are sent earlier.
+     */
+    @ParameterizedTest
+    @CsvSource({"false, 12", "true, 18"})
+    void acceptsThePledgesThatReachABusyHomeLateInAStallOf25Seconds(boolean local, int delaySeconds) {
         call(home.findLeader(), putResource("plant"));
-        openRound(Duration.ofSeconds(22));
+        openRound(Duration.ofSeconds(delaySeconds + 4));
         simulation.runFor(Duration.ofSeconds(1));
         SimulatedReplica leader = home.findLeader();
         home.getMachines().forEach(machine -> machine.stallThreads("seal"::equals, Duration.ofSeconds(25)));
-        for (int index = 0; index < 360; index++) {
+        for (int index = 0; index < 20 * delaySeconds; index++) {
             var _ = send(leader, putResource("filler-" + index));
             simulation.runFor(Duration.ofMillis(50));
         }
 
-        submitPledges(leader, "org-1:plant");
+        SimulatedReplica replica = local ? leader : getReplica(0);
+        String resourceId = local ? "org-1:plant" : "org-2:plant";
+        submitPledges(replica, resourceId);
+        simulation.runFor(Duration.ofSeconds(18 - delaySeconds));
 
-        assertCommitted(leader, "org-1:plant");
+        assertCommitted(replica, resourceId);
     }
 
     @Test
