@@ -103,7 +103,7 @@ public final class StandbySelection {
         return displaced;
     }
 
-    /** Returns whether a search ended at its step limit, so that a larger or cheaper call may exist. */
+    /** Returns whether a search ended at its step limit or skipped amounts, so that a larger or cheaper call may exist. */
     public boolean isLimited() {
         return isLimited;
     }
@@ -363,7 +363,13 @@ public final class StandbySelection {
                 return false;
             }
             BitSet supported = earlierRule.findSupported(supportingKw, silentOwnerPledges);
-            return Arrays.stream(usable).allMatch(index -> amountsKw[index] == 0 || supported.get(index));
+            boolean isSupported =
+                    Arrays.stream(usable).allMatch(index -> amountsKw[index] == 0 || supported.get(index));
+            // The search does not raise an amount for the sake of support, so it may skip a larger call that has it.
+            isLimited |= !isSupported
+                    && Arrays.stream(usable)
+                            .anyMatch(index -> amountsKw[index] > 0 && amountsKw[index] < graph.getPledgedKw(index));
+            return isSupported;
         }
     }
 }

@@ -34,7 +34,16 @@ class StandbySelectionTest {
     void missesACallWhoseSupportNeedsALargerAmountBesideAnUnsupportiveEffect() {
         assertThat(LongStream.of(1_821, 17_907, 21_828))
                 .noneMatch(seed -> departsFromOracle(seed, /* usesVersion4= */ false))
-                .allMatch(seed -> departsFromOracle(seed, /* usesVersion4= */ false, /* hasUnsupportive= */ true));
+                .allMatch(seed -> compareWithOracle(seed, /* usesVersion4= */ false, /* hasUnsupportive= */ true)
+                        .differs());
+    }
+
+    @Test
+    void reportsALimitWheneverItDepartsFromTheOracleBesideAnUnsupportiveEffect() {
+        assertThat(LongStream.concat(LongStream.range(0, 3_000), LongStream.of(17_907, 21_828))
+                        .filter(seed -> compareWithOracle(seed, /* usesVersion4= */ false, /* hasUnsupportive= */ true)
+                                .equals(new Comparison(/* differs= */ true, /* isLimited= */ false))))
+                .isEmpty();
     }
 
     @Test
@@ -51,11 +60,15 @@ class StandbySelectionTest {
     }
 
     private static boolean departsFromOracle(long seed, boolean usesVersion4) {
-        return departsFromOracle(seed, usesVersion4, /* hasUnsupportive= */ false);
+        Comparison comparison = compareWithOracle(seed, usesVersion4, /* hasUnsupportive= */ false);
+        return comparison.differs() || comparison.isLimited();
     }
 
+    /** Both components are false if the oracle has no result. */
+    private record Comparison(boolean differs, boolean isLimited) {}
+
     /** A random part of a round is committed, of which some effects are declined or silent. The rest is on standby. */
-    private static boolean departsFromOracle(long seed, boolean usesVersion4, boolean hasUnsupportive) {
+    private static Comparison compareWithOracle(long seed, boolean usesVersion4, boolean hasUnsupportive) {
         var round = new SmallRound(seed, 3, 9, 9);
         var random = new SplittableRandom(~seed);
         int count = round.offers.size();
@@ -73,7 +86,7 @@ class StandbySelectionTest {
         BitSet unsupportive = PledgeSets.filter(expected, _ -> hasUnsupportive && random.nextInt(3) == 0);
         BitSet callable = PledgeSets.select(count, index -> !members.get(index) && solver.getCountedKw(index) > 0);
         if (usesVersion4 && committed.getTotalKw(committed.solve(expected)) >= round.terms.getTargetKw()) {
-            return false;
+            return new Comparison(/* differs= */ false, /* isLimited= */ false);
         }
         StandbyOrder standby = solver.createStandbyOrder();
         int[] order = standby.sortByMerit(callable);
@@ -95,14 +108,14 @@ class StandbySelectionTest {
         BitSet displaced = selection.getDisplaced();
         long maxKw = round.terms.getMaxKw() == 0 ? Long.MAX_VALUE : round.terms.getMaxKw();
         return oracle.findCall()
-                .filter(oracleKw -> !Arrays.equals(oracleKw, callKw)
-                        || selection.isLimited()
+                .map(oracleKw -> !Arrays.equals(oracleKw, callKw)
                         || oracle.displacesEffect() == displaced.isEmpty()
                         || displaced.intersects(committed.solve(live))
                         || (!call.isEmpty()
                                 && standby.computeRemainingKw(committed, PledgeSets.subtract(live, displaced), call)
                                         > maxKw))
-                .isPresent();
+                .map(differs -> new Comparison(differs, selection.isLimited()))
+                .orElse(new Comparison(/* differs= */ false, /* isLimited= */ false));
     }
 
     private static long[] listKw(SmallRound round, BitSet members) {
