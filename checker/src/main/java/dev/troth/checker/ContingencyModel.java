@@ -168,6 +168,7 @@ final class ContingencyModel {
 
     private boolean mayAwaitRenewal() {
         return hasConditionalStandby()
+                && Terms.confirmsFirmPledges(terms)
                 && round.pledges.stream()
                         .anyMatch(pledge ->
                                 round.isUnsupportive(pledge) && !round.retiredIds.contains(pledge.organizationId));
@@ -208,21 +209,28 @@ final class ContingencyModel {
                 .isExactInstance();
     }
 
-    /** Returns whether the defined call is known, and leaves at least {@code requiredKw}. */
+    /** Returns whether the defined call is known, and leaves at least {@code requiredKw} that can be issued. */
     private boolean canRestore(long requiredKw, long timeMillis) {
         return canCall(timeMillis)
                 && createOracle()
-                        .filter(oracle -> oracle.findCall().isPresent() && oracle.getRemainingKw() >= requiredKw)
+                        .flatMap(oracle -> oracle.findCall()
+                                .map(callKw -> oracle.getRemainingKw()
+                                        - round.getSolver().sumWithheldKwAfter(mapCalledKw(callKw))))
+                        .filter(issuableKw -> issuableKw >= requiredKw)
                         .isPresent();
+    }
+
+    private static Map<Integer, Long> mapCalledKw(long[] callKw) {
+        Map<Integer, Long> kwByIndex = new HashMap<>();
+        SelectionOracle.selectCalled(callKw).stream().forEach(index -> kwByIndex.put(index, callKw[index]));
+        return kwByIndex;
     }
 
     private void applyDisplacement(List<HomePledge> displaced, long[] callKw) {
         BitSet holding = round.getSolver().solveCalled(HomePledge::isLive);
-        Map<Integer, Long> kwByIndex = new HashMap<>();
-        SelectionOracle.selectCalled(callKw).stream().forEach(index -> kwByIndex.put(index, callKw[index]));
         if (!round.blockVersion.includesVersion5()
                 || terms.getMaxKw() == 0
-                || round.getSolver().sumRemainingKwAfter(kwByIndex) <= terms.getMaxKw()
+                || round.getSolver().sumRemainingKwAfter(mapCalledKw(callKw)) <= terms.getMaxKw()
                 || displaced.stream()
                         .anyMatch(pledge ->
                                 !pledge.isCommitted() || !pledge.isLive() || holding.get(pledge.number - 1))) {
@@ -322,7 +330,7 @@ final class ContingencyModel {
             }
         }
         checkMaximum(sumRemainingKw());
-        if (sumRemainingKw() < terms.getRequiredKw() && canCancel(timeMillis)) {
+        if (sumIssuableKw(Map.of()) < terms.getRequiredKw() && canCancel(timeMillis)) {
             violations.add(STAND_DOWN, "round %s called standby that cannot prevent its stand-down", round.id);
         }
         checkSupport(called, expected, hasAlternative);
@@ -374,9 +382,7 @@ final class ContingencyModel {
                 freeKw -= kw;
             }
         }
-        return !kwByIndex.isEmpty()
-                && (!canCancel(timeMillis)
-                        || round.getSolver().sumRemainingKwAfter(kwByIndex) >= terms.getRequiredKw());
+        return !kwByIndex.isEmpty() && (!canCancel(timeMillis) || sumIssuableKw(kwByIndex) >= terms.getRequiredKw());
     }
 
     private void checkSupport(List<HomePledge> called, BitSet expected, boolean hasAlternative) {
@@ -445,7 +451,7 @@ final class ContingencyModel {
     private void applyStandDown(StandDown order, long timeMillis) {
         boolean hasCause = !order.getEndedBy().isEmpty()
                 || (canCancel(timeMillis)
-                        && sumRemainingKw() < terms.getRequiredKw()
+                        && sumIssuableKw(Map.of()) < terms.getRequiredKw()
                         && !canRestore(terms.getRequiredKw(), timeMillis));
         if (!hasCause
                 || order.getAtMillis() < timeMillis
@@ -457,7 +463,8 @@ final class ContingencyModel {
     }
 
     private void checkNotice(long remainingKw, long timeMillis) {
-        if (remainingKw < terms.getRequiredKw() && canCancel(timeMillis)) {
+        if (remainingKw - round.getSolver().sumWithheldKwAfter(Map.of()) < terms.getRequiredKw()
+                && canCancel(timeMillis)) {
             violations.add(STAND_DOWN, "round %s did not stand down with remaining_kw=%d", round.id, remainingKw);
         }
         if (remainingKw < terms.getTargetKw()
@@ -524,6 +531,11 @@ final class ContingencyModel {
 
     private long sumRemainingKw() {
         return round.getSolver().sumCalledKw(round.getSolver().solveCalled(HomePledge::isLive));
+    }
+
+    private long sumIssuableKw(Map<Integer, Long> kwByIndex) {
+        return round.getSolver().sumRemainingKwAfter(kwByIndex)
+                - round.getSolver().sumWithheldKwAfter(kwByIndex);
     }
 
     private boolean canCall(long timeMillis) {

@@ -99,9 +99,25 @@ final class RoundSolver {
     /** Returns the kW that would hold among the live pledges and a call of {@code kwByIndex}. */
     long sumRemainingKwAfter(Map<Integer, Long> kwByIndex) {
         IntToLongFunction amounts = index -> kwByIndex.getOrDefault(index, getCalledKw(index));
-        BitSet members =
-                select(pledge -> (pledge.isCommitted() && pledge.isLive()) || kwByIndex.containsKey(pledge.number - 1));
-        return conditions.getTotalKw(conditions.solve(members, amounts), amounts);
+        return conditions.getTotalKw(conditions.solve(selectLiveAfter(kwByIndex), amounts), amounts);
+    }
+
+    /** Returns the part of {@link #sumRemainingKwAfter} that is lost with the deferred effects that need a retired owner. */
+    long sumWithheldKwAfter(Map<Integer, Long> kwByIndex) {
+        if (!round.blockVersion.includesVersion5() || round.retiredIds.isEmpty()) {
+            return 0;
+        }
+        IntToLongFunction amounts = index -> kwByIndex.getOrDefault(index, getCalledKw(index));
+        BitSet members = selectLiveAfter(kwByIndex);
+        BitSet unretired = select(pledge -> !round.retiredIds.contains(pledge.organizationId));
+        unretired.and(members);
+        BitSet supported = conditions.solve(unretired, amounts);
+        members.andNot(select(pledge -> pledge.deferred && !pledge.activated && !supported.get(pledge.number - 1)));
+        return sumRemainingKwAfter(kwByIndex) - conditions.getTotalKw(conditions.solve(members, amounts), amounts);
+    }
+
+    private BitSet selectLiveAfter(Map<Integer, Long> kwByIndex) {
+        return select(pledge -> (pledge.isCommitted() && pledge.isLive()) || kwByIndex.containsKey(pledge.number - 1));
     }
 
     long sumCalledKw(BitSet members) {

@@ -46,9 +46,18 @@ public final class StandbyOrder {
 
     /** Returns the kW that hold among {@code live} and {@code call}. */
     public long computeRemainingKw(Selection committed, BitSet live, Map<Integer, Long> call) {
+        return solveWithCall(committed, live, call).getTotalKw();
+    }
+
+    /** Returns the pledges that hold among {@code live} and {@code call}. */
+    public BitSet findHolding(Selection committed, BitSet live, Map<Integer, Long> call) {
+        return solveWithCall(committed, live, call).getMembers();
+    }
+
+    private FixedPoint solveWithCall(Selection committed, BitSet live, Map<Integer, Long> call) {
         long[] amountsKw = listAmounts(committed, live);
         call.forEach((index, kw) -> amountsKw[index] = kw);
-        return solve(amountsKw).getTotalKw();
+        return solve(amountsKw);
     }
 
     /**

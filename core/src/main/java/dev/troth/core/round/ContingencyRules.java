@@ -28,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -161,8 +162,9 @@ final class ContingencyRules {
     }
 
     private RoundEvent.@Nullable Builder decideCallOrStandDown() {
-        boolean mayStandDown =
-                terms.getRequiredKw() != 0 && round.getSettlement().isNoticeDue() && canCancelEffects();
+        boolean mayStandDown = terms.getRequiredKw() != 0
+                && (round.getSettlement().isNoticeDue() || mayWithholdEffect())
+                && canCancelEffects();
         boolean mayCall = !state.getCallable().isEmpty() && canCall();
         if (!mayStandDown && !mayCall) {
             return null;
@@ -174,11 +176,13 @@ final class ContingencyRules {
         BitSet omittedOwners = terms.getMaxKw() == 0 ? new BitSet(0) : overdueOwners;
         BitSet unsupportiveOwners = usesSearch ? overdueOwners : new BitSet(0);
         StandbyCall call = mayCall ? selectCall(committed, live, omittedOwners, unsupportiveOwners) : null;
-        long remainingKw = call == null ? committed.getTotalKw(committed.solve(live)) : call.getRemainingKw();
+        long remainingKw = computeIssuableKw(committed, live, call);
         if (!omittedOwners.isEmpty() && (call == null || remainingKw < terms.getRequiredKw())) {
             // An owner is overdue after a pause of a second, which must cause neither a notice nor a stand-down.
             StandbyCall callOfAll = selectCall(committed, live, new BitSet(0), unsupportiveOwners);
-            remainingKw = callOfAll == null ? remainingKw : Math.max(remainingKw, callOfAll.getRemainingKw());
+            remainingKw = callOfAll == null
+                    ? remainingKw
+                    : Math.max(remainingKw, computeIssuableKw(committed, live, callOfAll));
             // A call that misses required_kw could leave too little of max_kw for the overdue owners.
             call = call == null || mayStandDown ? callOfAll : call;
         }
@@ -189,13 +193,14 @@ final class ContingencyRules {
             // call.
             StandbyCall callIfAnswered =
                     selectCall(committed, live, new BitSet(0), new BitSet(0), /* expired= */ new BitSet(0));
-            long currentKw = call == null ? remainingKw : call.getRemainingKw();
+            long currentKw = call == null ? remainingKw : computeIssuableKw(committed, live, call);
+            long answeredKw = callIfAnswered == null ? 0 : computeIssuableKw(committed, live, callIfAnswered);
             long holdingKw = call == null ? remainingKw : computeHoldingKw(call);
             awaitsOwners = callIfAnswered != null
                     && (currentKw < terms.getTargetKw()
-                            ? currentKw < callIfAnswered.getRemainingKw()
+                            ? currentKw < answeredKw
                             : holdingKw < computeHoldingKw(callIfAnswered))
-                    && (!mayStandDown || callIfAnswered.getRemainingKw() >= terms.getRequiredKw());
+                    && (!mayStandDown || answeredKw >= terms.getRequiredKw());
             if (awaitsOwners) {
                 return null;
             }
@@ -227,6 +232,30 @@ final class ContingencyRules {
         return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
     }
 
+    private boolean mayWithholdEffect() {
+        return !round.getSettlement().getDeferred().isEmpty()
+                && !selectRetiredSupport().isEmpty();
+    }
+
+    /** Returns the kW that remain after {@code call}, without the deferred effects that need a retired owner: those only expire. */
+    private long computeIssuableKw(Selection committed, BitSet live, @Nullable StandbyCall call) {
+        if (!mayWithholdEffect()) {
+            return call == null ? committed.getTotalKw(committed.solve(live)) : call.getRemainingKw();
+        }
+        SortedMap<Integer, Long> calledKw = new TreeMap<>();
+        BitSet kept = live;
+        if (call != null) {
+            IntStream.range(0, call.getNumbersCount())
+                    .forEach(position -> calledKw.put(call.getNumbers(position) - 1, call.getCalledKw(position)));
+            kept = PledgeSets.subtract(live, PledgeSets.fromNumbers(call.getDisplacedNumbersList()));
+        }
+        StandbyOrder standby =
+                round.getPledges().compileSolver(terms, round.getRules()).createStandbyOrder();
+        BitSet supported = standby.findHolding(committed, PledgeSets.subtract(kept, selectRetiredSupport()), calledKw);
+        BitSet withheld = PledgeSets.subtract(round.getSettlement().getDeferred(), supported);
+        return standby.computeRemainingKw(committed, PledgeSets.subtract(kept, withheld), calledKw);
+    }
+
     /**
      * Returns whether {@code call} would leave too little of {@code max_kw} for a larger one, once the overdue owners have
      * answered. The notice does not wait with it, so it must neither restore a condition nor prevent a stand-down.
@@ -238,7 +267,8 @@ final class ContingencyRules {
             return false;
         }
         long uncalledKw = committed.getTotalKw(committed.solve(live));
-        if (uncalledKw < terms.getRequiredKw() || computeHoldingKw(call) > uncalledKw) {
+        if (computeIssuableKw(committed, live, /* call= */ null) < terms.getRequiredKw()
+                || computeHoldingKw(call) > uncalledKw) {
             return false;
         }
         StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
@@ -388,11 +418,13 @@ final class ContingencyRules {
 
     /** Returns the pledges that count toward the target, but on which no call may rest: their declines would not arrive. */
     private BitSet selectUnassuredSupport(BitSet expired) {
-        return PledgeSets.unite(
-                expired,
-                home.blockRules().has(Feature.UNSUPPORTIVE_RETIRED_OWNERS)
-                        ? round.getPledges().selectByOwner(round::isOwnerRetired)
-                        : new BitSet(0));
+        return PledgeSets.unite(expired, selectRetiredSupport());
+    }
+
+    private BitSet selectRetiredSupport() {
+        return home.blockRules().has(Feature.UNSUPPORTIVE_RETIRED_OWNERS)
+                ? round.getPledges().selectByOwner(round::isOwnerRetired)
+                : new BitSet(0);
     }
 
     /** Returns the owners that have a silent effect and have reported nothing. */

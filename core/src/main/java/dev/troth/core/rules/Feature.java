@@ -168,7 +168,7 @@ public enum Feature {
     STANDBY_WAIT_WARNINGS(5),
     /** A deferred effect does not time out while its activation awaits only the answers of owners that are not overdue. */
     ACTIVATION_BEFORE_TIMEOUT(5),
-    /** In a round with grants, a deferred effect that rests on a retired owner is withheld until it expires. */
+    /** In a round with grants, a deferred effect that rests on a retired owner is withheld, and omitted from {@code required_kw}. */
     UNSUPPORTIVE_RETIRED_OWNERS(5),
     /** A member that abandons a round without its outcome makes false the leaves that name its pledges or resources. */
     ABANDONED_REFERENCES(5),

@@ -12,15 +12,17 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures. The home's effect is deferred, because it needs the line of west, which is cut off at the decision. */
-@Tag("known-issue")
+/** The home's effect is deferred, because it needs the line of west, which is cut off at the decision. */
 class DeferredEffectKnownIssueTest extends ContingencyScenario {
     private static final long RETURN_MILLIS = DEADLINE + 60_000;
 
+    /** Expected failure. */
     @Test
+    @Tag("known-issue")
     void activatesNoEffectWhileANoticeWaitsForAnOwnerOfStandby() {
         putResources(1_000, "home:plant", "north:plant");
         putResource("home:line", createResourceTerms(400).setProduct("line"));
@@ -46,10 +48,55 @@ class DeferredEffectKnownIssueTest extends ContingencyScenario {
     }
 
     @Test
-    void countsADeferredEffectThatNeedsARetiredOwnerTowardRequiredKw() {
+    void standsDownIfADeclineLeavesRequiredKwOnlyWithAnEffectThatNeedsARetiredOwner() {
+        decideWithEffectThatNeedsEast(createRoundTerms(800).setRequiredKw(800));
+        retireEast();
+        assertThat(getRound(ROUND).hasStandDown()).isFalse();
+
+        declineTrippingPlant();
+
+        assertThat(getRound(ROUND).getStandDown().getReason()).isEqualTo("400 kW remain of required_kw=800");
+    }
+
+    @Test
+    void standsDownIfTheRetirementFollowsTheDecline() {
+        decideWithEffectThatNeedsEast(createRoundTerms(800).setRequiredKw(800));
+        declineTrippingPlant();
+        assertThat(getRound(ROUND).hasStandDown()).isFalse();
+
+        retireEast();
+
+        assertThat(getRound(ROUND).getStandDown().getReason()).isEqualTo("400 kW remain of required_kw=800");
+    }
+
+    /** Expected failure: 400 kW can act, so the round should send {@code TARGET_LOST}. */
+    @Test
+    @Tag("known-issue")
+    void countsADeferredEffectThatNeedsARetiredOwnerTowardRemainingKw() {
+        decideWithEffectThatNeedsEast(createRoundTerms(800));
+        retireEast();
+
+        declineTrippingPlant();
+        federation.runUntil(WINDOW_START);
+
+        assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
+    }
+
+    private void retireEast() {
+        federation.execute("home", ADMIN, createRetire("east"));
+        federation.runFor(5_000);
+    }
+
+    private void declineTrippingPlant() {
+        respond(EFFECT_RESPONSE_DECLINED, "home:tripping");
+        federation.runFor(5_000);
+    }
+
+    private void decideWithEffectThatNeedsEast(RoundTerms.Builder terms) {
         putResources(1_200, "home:plant");
         putResource("east:line", createResourceTerms(400).setProduct("line"));
-        openRound(ROUND, createRoundTerms(800).setRequiredKw(800));
+        openRound(ROUND, terms);
         submitAccepted(ROUND, "line", createFirm("east:line", 400));
         PledgeTerms.Builder dependent = createFirm("home:plant", 400);
         dependent
@@ -59,15 +106,7 @@ class DeferredEffectKnownIssueTest extends ContingencyScenario {
                 .addConditions(requirePledge("west:line"));
         decideWithDeferredEffect(dependent);
         respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:line");
-        federation.execute("home", ADMIN, createRetire("east"));
-        federation.runUntil(RETURN_MILLIS + 10_000);
-
-        respond(EFFECT_RESPONSE_DECLINED, "home:tripping");
-        federation.runUntil(WINDOW_START);
-
-        assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
-        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
-        assertThat(getRound(ROUND).hasStandDown()).isFalse();
+        federation.runUntil(DEADLINE + 30_000);
     }
 
     private void decideWithDeferredEffect(PledgeTerms.Builder dependent) {
