@@ -54,55 +54,47 @@ abandonment, so a bundle is unchanged. `cross-check` and the history index read 
 `ABANDONED` is no longer the last status: the round feed can have a third entry, and a call that waits for the outcome returns `ABANDONED` first. Delaying that status until every member has answered
 would make a retirement wait for an unreachable member. A forwarded abort frees no hold. That would be safe, but needs a new transition for consumed capacity in the escrow and both audits.
 
+A model that tested the forwarding read that east refused its own `ForwardOutcome` if a faulty home's summary had an unknown field, so its leader retried every 10 ticks without end.
+East now checks only the certificate, and west rejects such a summary: `answersARequestWithACertifiedSummaryThatTheRequesterRejects`.
+
 ## The remaining notices
 
-The home's `Notice` is a fixed point over all pledges. `LossReports` computes it in parts: each member reports its lost pledges, and solves its own conditions against the others' reports. Losses only grow, so it ends.
+The home's `Notice` is a fixed point over all pledges. `LossReports` computes the part that follows from names: each member that has the outcome reports its lost pledges, and solves its own conditions against the others' reports. Losses only grow, so it ends.
 
-- West reports the most that can have been committed: its firm pledges, and its shared ones up to their grants.
-- A receiver stores sums, the zones that its conditions read, and a bit for each of its own leaves. It stores no name. A report of more than 4,096 pledges omits the names, and then ends every leaf that names its sender.
+- A receiver stores a bit for each of its own leaves, and no name. A report has at most 4,096 pledges; the rest wait for the round's next change, and their dependents have the warning.
 - A round keeps its `ConditionInputs`, which have the leaves that were false at the decision. That alone did not fix the `any_of`: a home sent no inputs to an owner with one committed pledge. In a round of version 5 it does.
-- The first attempt evaluated only issued effects. A deferred effect that had lost its condition then still counted toward the other members' totals.
+- A resource's remainder includes its callable standby, because a home that one member cannot reach may still call it.
+- No report is sent or used after the window's end. The notice of a pledge that names the abandoning member can follow it, because no timeout retires a home.
 
-### What the lower bound costs
+### A failed attempt: solving with a lower bound
 
-The two runs above look the same to east, and a total holds in only one. Either a plant whose condition is false gets no notice, or one whose condition holds gets one. The first is a half-executed round, so the rule takes the second.
-The bound is exact unless one of these applies:
+The first reports also had kW, zones and a resource count. West stated all that it had offered, and while the home was unreachable the others subtracted that, gave `CONDITION_LOST` or `TARGET_LOST`, and declined the effect.
+The argument was that a false notice is better than a half-executed round. It broke the rule that missing evidence warns and never cancels. A model that tested it found healthy plants cancelled in these cases:
 
-| Case | Why |
+| Case | Cause |
 | --- | --- |
-| The home did not commit all that west offered | Nobody else knows which part |
-| A call of standby has added to a zone or to the participants | The inputs are those of the decision |
-| A condition reads a zone that lost kW, and in which its owner has no committed pledge | The inputs lack that zone's total, so the leaf counts as false |
+| A cap or a condition had left out some of west's offers | They were subtracted from a total that never included them |
+| A condition read a zone in which its owner had no pledge | The inputs lack that zone's total, so a loss of 1 kW made the leaf false |
+| The home had already announced a decline | It was subtracted twice. On real processes, a retirement that lost no kW cancelled a plant |
+| The round had version 4 | An owner with one committed pledge has no inputs, so any loss made its zone and participant leaves false |
 
-Two rules contain the damage. The bound applies only while the home is unreachable, since a reachable home has the exact amounts and can call standby. And an effect that ends on it is also declined.
-Otherwise a home that returns would count it, and give its dependents no notice.
+A new field of `Notice` and a rule for version 4 repaired the last two. The history checker and the promise check saw none of the four: they had been loosened to accept any loss that its owner also declined.
+All amounts, that field, the decline and both exceptions are now removed. The checker again requires that each loss follows from the home's data, and counts a reported pledge only if its owner's log shows it as lost.
 
-A report has the resource's current zone, which differs from the offer's if an admin has changed it since. A member that has not retired the home and lacks the outcome reports nothing, so its dependents have only the warning until it does.
+### Why a total only warns
 
-### A loss that the home had announced was subtracted twice
+A notice needs an upper bound of what remains, so west would have to state kW that the home has certainly committed. A firm, unconditional, accepted pledge in a round without a cap looks certain, and is not.
+If west's retirement reaches the home before the decision, the home finalizes without that pledge, and west's log is the same. Subtracting it then cancels an effect whose total holds: `keepsATotalThatTheHomeReachedAfterTheAbandonment`.
+The forwarded outcome has no disposition of west, so west can prove no kW.
 
-A model that tested this change read that a report lists every cancelled pledge, and that the receiver subtracted it from the last `Notice`. On real processes, a round had 50 kW left after an
-ordinary decline of 20 kW. Its home was then lost, and a member with a standby pledge retired it, which lost no kW. A plant that needed a total of 50 kW got `CONDITION_LOST` and was declined.
-A brief outage of a running home had the same result, if it had already announced a member's abandonment. Before the reports, both cases gave only a warning.
+An exact rule needs the home to send each owner every other owner's committed kW, by zone, and its resource count. That discloses them to the audience, and was not built. A member that has the outcome knows its own lost kW exactly,
+and the others could subtract them in a round without standby. That was removed with the rest.
 
-In a round of version 5, a `Notice` now states `participant_lost_kw`: what `remaining_kw` excludes, without the home's own losses, which nobody reports. A member adds that back and subtracts the reports, so each loss counts once, also after a call of standby.
-Starting from the outcome's total needs no new field, but misses the home's own declines and its calls.
-
-A round of version 4 has no such field, and no inputs for an owner with one committed pledge. There, any reported loss made `participants_at_least` and that zone's leaves false, whatever remained.
-Those leaves now hold if their inputs are missing. After a `Notice`, the total starts from the outcome's plus `standby_kw`, so the home's own declines give only the warning. The test is `keepsAConditionThatHoldsInARoundOfVersion4`.
-
-If a second member is lost or has not reported yet, its announced losses are not subtracted. The total is then too high, and an effect has only its warning.
-The field costs one pass over the pledges for each `Notice`, and a few bytes (not measured). It shows the audience how the losses divide between the home and the others.
-The tests are `PartialOutcomeTest.subtractsADeclineOnceThatTheHomeHasAnnounced` and `subtractsAnAbandonmentOnceThatTheHomeHasAnnounced`. The history checker recomputes the field.
-
-### After the window
-
-A model suspected that an abandonment's notice can arrive after the window's end. It can: no timeout retires a home, so the notice follows an admin's command. The warning `HOME_UNREACHABLE` precedes it, and the
-late notice of a named pledge is true, like the home's after an expiry. The lower bound is different, because its decline would deny a delivery. So no report is sent or used after the window's end.
+So a total, a zone, a participant count and the target have only the warning until a home answers. The expected failures are `onlyWarnsAnEffectThatNeedsTheAbandoningMemberThroughATotal` and `onlyWarnsOfATargetThatNeedsTheAbandoningMember`.
 
 ## Tests and costs
 
-`PartialOutcomeTest` has each case with its exact threshold. `ForwardedOutcomeTest` runs simulated replicas through a power loss of both survivors. The history checker requires the outcome at each member that asked one that has it.
-It also solves the round with the home's own data, without the reported pledges, and requires each notice that follows.
+`PartialOutcomeTest` has each case. `ForwardedOutcomeTest` runs simulated replicas through a power loss of both survivors. The history checker requires the outcome at each member that asked one that has it.
+It also requires a notice for each effect whose condition is false without the abandoning members and the reported pledges that it names.
 
-An abandonment now sends up to two more messages to each member for each round, and each member that has the outcome answers with a receipt. The requester verifies one. A round's row keeps its inputs, at most 256 bytes for each own pledge. None of this was measured.
+An abandonment now sends one request to each member for each round, each later block with a loss sends one report, and each member that has the outcome answers with a receipt. The requester verifies one. A round's row keeps its inputs, at most 256 bytes for each own pledge. None of this was measured.

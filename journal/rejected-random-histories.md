@@ -12,7 +12,7 @@ deletions, changed capacities and leader changes to the standby workload. The ch
 | 1401 | The same | The product: a call of standby carries no condition inputs, so an alternative that was never committed counts as true | Open. `PartialOutcomeTest.onlyWarnsACalledPledgeWhoseOtherAlternativeWasNeverCommitted` |
 
 The first two rows match 17 of the earlier reports by their messages. The last, a needless park, did not recur; a wrong overdue state can explain it, which is untested.
-The two open cases belong to the [loss reports](partly-delivered-outcome.md), which are newer than that run. Both effects have a warning. The checker still rejects them, so a long run fails:
+The two open cases belong to the [loss reports](partly-delivered-outcome.md), which are newer than that run. Both effects have a warning. The checker rejected them while it required every notice that follows from the home's data. Since a notice [needs a proof](partly-delivered-outcome.md#a-failed-attempt-solving-with-a-lower-bound), it requires only those that follow from a condition's names. The long run is:
 
 ```sh
 ./mvnw -Dquick -pl core -am test -Dtest='RandomRetirementTest#*AdministrativeChanges' -Dtroth.core.seeds=3000 -Dsurefire.failIfNoSpecifiedTests=false

@@ -272,12 +272,6 @@ def check_acknowledgement_deadlines(history: DispatchHistory) -> Iterator[str]:
                 ):
                     yield f"{pledge_id} has cause=UNACKNOWLEDGED at {time:.3f}, although its deadline was not missed"
                 is_requested = any(each["status"] in (200, *UNKNOWN_RESULT_STATUSES) for each in agent.declines)
-                # After an abandonment, an owner without a home declines an effect directly behind its CONDITION_LOST.
-                is_requested |= agent.get_notice_time("CONDITION_LOST") <= time and any(
-                    view.get("disposition") == "ABANDONED" or view.get("decline_cause") == "RETIRED"
-                    for view in history.final_pledges.values()
-                    if view.get("round_id") == log.id
-                )
                 if "cause" not in notice and not is_requested and agent.effect_time < log.end - CLOCK_TOLERANCE_SECONDS:
                     yield f"{pledge_id} is DECLINED without a request"
                 if any(each["status"] == 200 and each["sent_at"] > time for each in agent.acknowledgements):

@@ -2,9 +2,7 @@ package dev.troth.checker;
 
 import dev.troth.proto.Condition;
 import dev.troth.proto.Disposition;
-import dev.troth.proto.NoticeReason;
 import dev.troth.protocol.Identifiers;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -12,7 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Compares what a home decided with what its disconnected participants did. Work due by {@code settledByMillis} must be complete. */
-record AbandonmentChecker(FederationModel federation, FeedChecker feeds, long settledByMillis, Violations violations) {
+record AbandonmentChecker(FederationModel federation, long settledByMillis, Violations violations) {
     void checkRound(RoundModel round) {
         Map<LocalClaim, Long> committedKwByClaim = new HashMap<>();
         Set<String> abandoningIds = new HashSet<>();
@@ -40,14 +38,11 @@ record AbandonmentChecker(FederationModel federation, FeedChecker feeds, long se
             }
         }
         abandoningIds.forEach(abandoningId -> checkWarned(round, abandoningId));
-        if (!abandoningIds.isEmpty()) {
-            round.pledges.forEach(pledge -> checkNotified(round, pledge));
-        }
+        round.pledges.forEach(pledge -> checkNotified(round, pledge));
         for (String memberId : round.audience) {
             Participation member = federation.findParticipation(memberId, round.id);
             if (member != null) {
                 checkForwarded(round, memberId, member);
-                checkReportedLosses(round, memberId, member.abandonment);
             }
         }
         round.releaseSolver();
@@ -69,66 +64,41 @@ record AbandonmentChecker(FederationModel federation, FeedChecker feeds, long se
         }
     }
 
-    /** Solves with the home's amounts and conditions, without the pledges that the member knew as lost. */
-    private void checkReportedLosses(RoundModel round, String memberId, AbandonmentModel member) {
-        if (member.evaluationHeights.isEmpty() || !member.hasConditionInputs) {
-            return;
-        }
-        long height = member.evaluationHeights.last();
-        Predicate<HomePledge> isReportedLost = member.matchReportedLosses(height);
-        RoundSolver solver = round.getSolver();
-        BitSet holding = solver.solveCalled(pledge -> {
-            LocalPledge own =
-                    pledge.organizationId.equals(memberId) ? federation.findLocalPledge(memberId, pledge.name) : null;
-            return own == null ? !isReportedLost.test(pledge) : !own.hasEndedBy(height);
-        });
-        boolean missesTarget = solver.sumCalledKw(holding) < round.terms.getTargetKw();
-        for (HomePledge pledge : round.pledges) {
-            LocalPledge own =
-                    pledge.organizationId.equals(memberId) ? federation.findLocalPledge(memberId, pledge.name) : null;
-            if (own == null || !own.effectIssued || own.effectHeight > height) {
-                continue;
-            }
-            Set<NoticeReason> notices = feeds.findNotices(memberId, own);
-            boolean hasEnded =
-                    own.hasEndedBy(height) || (own.invalidatedHeight != 0 && own.invalidatedHeight <= height);
-            boolean lacksTargetNotice =
-                    missesTarget && notices != null && !notices.contains(NoticeReason.NOTICE_REASON_TARGET_LOST);
-            if (!hasEnded && (!holding.get(pledge.number - 1) || lacksTargetNotice)) {
-                violations.add(
-                        Check.RETIREMENT,
-                        "%s got no notice, although the reported losses of %s end its condition or the target",
-                        pledge.getId(),
-                        round.id);
-            }
-        }
-    }
-
-    /** An issued effect needs a notice if its condition is false without the abandoning members that it names. */
+    /** An issued effect needs a notice if its condition is false without the abandoning members and reported pledges that it names. */
     private void checkNotified(RoundModel round, HomePledge pledge) {
         LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
         if (local == null || !local.effectIssued || local.isCancelled() || local.invalidatedHeight != 0) {
             return;
         }
-        Set<String> abandoningIds = federation.findAbandoningIds(pledge.organizationId, round.id, Long.MAX_VALUE);
+        Set<String> lostIds =
+                new HashSet<>(federation.findAbandoningIds(pledge.organizationId, round.id, Long.MAX_VALUE));
+        Participation participation = federation.findParticipation(pledge.organizationId, round.id);
+        if (participation != null) {
+            lostIds.addAll(participation.abandonment.findReportedIds(Long.MAX_VALUE));
+        }
+        if (lostIds.isEmpty()) {
+            return;
+        }
         Condition condition =
                 round.getSolver().offers.get(pledge.number - 1).getTerms().getCondition();
-        if (!canHoldWithout(condition, abandoningIds)) {
+        if (!canHoldWithout(condition, lostIds)) {
             violations.add(
                     Check.RETIREMENT,
-                    "%s got no notice, although its condition needs one of %s, which abandoned %s",
+                    "%s got no notice, although its condition needs one of %s, which are lost to %s",
                     pledge.getId(),
-                    abandoningIds,
+                    lostIds,
                     round.id);
         }
     }
 
-    private static boolean canHoldWithout(Condition condition, Set<String> ownerIds) {
-        Predicate<Condition> canHold = child -> canHoldWithout(child, ownerIds);
+    /** {@code lostIds} contains ids of organizations and of pledges. */
+    private static boolean canHoldWithout(Condition condition, Set<String> lostIds) {
+        Predicate<Condition> canHold = child -> canHoldWithout(child, lostIds);
         return switch (condition.getKindCase()) {
-            case REQUIRES_PLEDGE -> !ownerIds.contains(Identifiers.getOrganizationId(condition.getRequiresPledge()));
-            case REQUIRES_RESOURCE ->
-                !ownerIds.contains(Identifiers.getOrganizationId(condition.getRequiresResource()));
+            case REQUIRES_PLEDGE ->
+                !lostIds.contains(condition.getRequiresPledge())
+                        && !lostIds.contains(Identifiers.getOrganizationId(condition.getRequiresPledge()));
+            case REQUIRES_RESOURCE -> !lostIds.contains(Identifiers.getOrganizationId(condition.getRequiresResource()));
             case ALL_OF -> condition.getAllOf().getConditionsList().stream().allMatch(canHold);
             case ANY_OF -> condition.getAnyOf().getConditionsList().stream().anyMatch(canHold);
             case AT_LEAST ->

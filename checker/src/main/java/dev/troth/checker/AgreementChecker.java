@@ -22,6 +22,7 @@ import dev.troth.proto.Vote;
 import dev.troth.proto.Warning;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,7 +102,7 @@ final class AgreementChecker {
         Map<OwnerBlock, Set<HomePledge>> lostByBlock = new LinkedHashMap<>();
         for (HomePledge pledge : round.pledges) {
             LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
-            if (local != null && local.isInvalidatedWithoutNotice() && !isDeclinedAsUnproven(pledge, local)) {
+            if (local != null && local.isInvalidatedWithoutNotice()) {
                 lostByBlock
                         .computeIfAbsent(
                                 new OwnerBlock(pledge.organizationId, local.invalidatedHeight),
@@ -111,11 +112,13 @@ final class AgreementChecker {
         }
         lostByBlock.forEach((block, lost) -> {
             Set<String> abandoningIds = federation.findAbandoningIds(block.ownerId(), round.id, block.height());
+            Set<String> reportedIds = findReportedIds(block.ownerId(), round.id, block.height());
             BitSet holding = round.getSolver().solveCalled(other -> {
                 LocalPledge local = other.organizationId.equals(block.ownerId())
                         ? federation.findLocalPledge(block.ownerId(), other.name)
                         : null;
                 return !abandoningIds.contains(other.organizationId)
+                        && !reportedIds.contains(other.getId())
                         && (local == null || lost.contains(other) || !local.hasEndedBy(block.height()));
             });
             for (HomePledge pledge : lost) {
@@ -130,12 +133,15 @@ final class AgreementChecker {
         });
     }
 
-    /** Without the home, an owner ends an effect on a lower bound. It must then decline it, which the home counts too. */
-    private boolean isDeclinedAsUnproven(HomePledge pledge, LocalPledge local) {
-        Participation participation = federation.findParticipation(pledge.organizationId, local.roundId);
-        return participation != null
-                && local.cancelledHeight == local.invalidatedHeight
-                && participation.abandonment.evaluationHeights.contains(local.invalidatedHeight);
+    /** Returns the pledges that were reported to {@code ownerId} up to {@code height}, and that their own logs show as lost. */
+    private Set<String> findReportedIds(String ownerId, String roundId, long height) {
+        Participation participation = federation.findParticipation(ownerId, roundId);
+        Set<String> ids = participation == null ? new HashSet<>() : participation.abandonment.findReportedIds(height);
+        ids.removeIf(id -> {
+            LocalPledge reported = federation.findLocalPledge(id);
+            return reported == null || (!reported.isCancelled() && reported.invalidatedHeight == 0);
+        });
+        return ids;
     }
 
     /** No organization issues an effect whose condition is false without the pledges that it declined in earlier blocks. */
@@ -262,9 +268,12 @@ final class AgreementChecker {
         if (pledge.activationApplied && !local.effectIssued && !local.isCancelled() && local.withheldAtMillis == 0) {
             violations.add(SETTLEMENT, "%s was acknowledged as activated, but has no effect", pledge.getId());
         }
+        // A reported loss may never reach the home. checkOwnLosses requires the proof in that case too.
         if (local.withheldAtMillis != 0
                 && local.withheldAtMillis <= settledByMillis
-                && !isDeclinedAsUnproven(pledge, local)
+                && (!local.isInvalidatedWithoutNotice()
+                        || findReportedIds(pledge.organizationId, round.id, local.invalidatedHeight)
+                                .isEmpty())
                 && !pledge.lost
                 && (!pledge.cancelled
                         || round.getSolver()

@@ -227,9 +227,7 @@ final class FeedChecker {
                                         && notice.getRemainingKw() <= round.outcome.getCommittedKw()
                                         && (local.lostHeight == 0
                                                 || notice.getRemainingKw() >= round.remainingAmountsKw.getLast()));
-                    case NOTICE_REASON_TARGET_LOST ->
-                        (heard || !round.abandonment.evaluationHeights.isEmpty())
-                                && notice.getRemainingKw() < notice.getTargetKw();
+                    case NOTICE_REASON_TARGET_LOST -> heard && notice.getRemainingKw() < notice.getTargetKw();
                     default -> heard || notice.getRemainingKw() == round.outcome.getCommittedKw();
                 };
         if (!remainderAgrees

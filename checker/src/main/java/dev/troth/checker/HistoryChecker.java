@@ -109,11 +109,11 @@ public final class HistoryChecker {
         FederationModel model = new FederationModel(organizations);
         new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
         organizations.values().forEach(organization -> organization.escrow.validities.checkExpiredBy(settledByMillis));
+        model.getRounds().parallelStream()
+                .forEach(new AbandonmentChecker(model, settledByMillis, violations)::checkRound);
         ReceiptChecker receipts = new ReceiptChecker(federation, violations);
         FeedChecker feeds = new FeedChecker(model, violations);
         history.visitInParallel(new ObservationChecker(model, receipts, feeds, violations)::check);
-        model.getRounds().parallelStream()
-                .forEach(new AbandonmentChecker(model, feeds, settledByMillis, violations)::checkRound);
         model.getRounds().parallelStream()
                 .filter(round -> missionInVersion1 || round.version.includesVersion2())
                 .forEach(new DependencyChecker(model, feeds, settledByMillis, violations)::checkRound);

@@ -125,26 +125,8 @@ final class SettlementModel {
                     remainingKw,
                     lostNumbers);
         }
-        checkParticipantLostKw(notice, holding);
         remainingAmountsKw.add(remainingKw);
         noticeMillis = timeMillis;
-    }
-
-    private void checkParticipantLostKw(Notice notice, BitSet holding) {
-        BitSet lost = new BitSet();
-        round.pledges.stream()
-                .filter(pledge -> pledge.isCommitted() && !pledge.organizationId.equals(round.homeId))
-                .forEach(pledge -> lost.set(pledge.number - 1));
-        lost.andNot(holding);
-        long expectedKw = round.version.includesVersion5() ? round.getSolver().sumCalledKw(lost) : 0;
-        if (notice.getParticipantLostKw() != expectedKw) {
-            violations.add(
-                    NOTICES,
-                    "round %s sent participant_lost_kw=%d, expected %d",
-                    round.id,
-                    notice.getParticipantLostKw(),
-                    expectedKw);
-        }
     }
 
     private void applyActivated(int number, String sender) {

@@ -27,11 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the events that tell the agents of one round's committed pledges what to do: effects and notices. */
 final class Effects {
-    private static final EffectResponded UNSUPPORTED_DECLINE = EffectResponded.newBuilder()
-            .setResponse(EFFECT_RESPONSE_DECLINED)
-            .setReason("the home is unreachable, and the condition is not proven after another member's abandonment")
-            .build();
-
     private final Participation round;
     private final long remainingKw;
     private final List<PledgeChange> changes = new ArrayList<>();
@@ -63,8 +58,7 @@ final class Effects {
         }
         // Only the home knows the other conditions, so assume that all of them are lost.
         // It also has the only record of the kW that an abandoning member was to deliver.
-        long statedKw = round.getAbandonedWithoutOutcomeBy().isEmpty()
-                        && round.getPeerLosses().getKw() == 0
+        long statedKw = round.getAbandonedWithoutOutcomeBy().isEmpty() && !round.hasPeerLosses()
                 ? Math.max(0, minRemainingKw)
                 : 0;
         changes.replaceAll(change -> change.event() instanceof PledgeEvent.Noticed(NoticeIssued notice)
@@ -152,33 +146,6 @@ final class Effects {
             if (lost.indexes().get(pledge.getIndex()) && pledge.isEffectIssued()) {
                 addEvent(pledge, new PledgeEvent.ConditionInvalidated());
                 addNotice(pledge, NOTICE_REASON_CONDITION_LOST, Math.min(remainingKw, lost.maxRemainingKw()));
-            }
-        }
-    }
-
-    /**
-     * Adds a notice for each effect whose condition or target cannot be shown to hold without the home. A home that
-     * returns may find such a condition true, so the effect is also declined, which tells that home of its dependents.
-     */
-    void addUnsupportedEffects(BlockContext block) {
-        List<OwnPledge> accepted = round.getPledges().listPledges().stream()
-                .filter(OwnPledge::wasAccepted)
-                .toList();
-        LostConditions lost = LostConditions.findUnsupported(round, accepted);
-        long provenKw = Math.min(remainingKw, lost.maxRemainingKw());
-        minRemainingKw = 0;
-        for (OwnPledge pledge : accepted) {
-            if (!(pledge.isEffectIssued() || pledge.isDeferred()) || pledge.isDeclined() || pledge.hasLostCondition()) {
-                continue;
-            }
-            if (lost.indexes().get(pledge.getIndex())) {
-                addEvent(pledge, new PledgeEvent.ConditionInvalidated());
-                addNotice(pledge, NOTICE_REASON_CONDITION_LOST);
-                addResponse(pledge, UNSUPPORTED_DECLINE, block);
-            } else if (pledge.isEffectIssued()
-                    && missesTarget(provenKw)
-                    && !pledge.isSet(PledgeField.TARGET_LOSS_NOTIFIED)) {
-                addNotice(pledge, NOTICE_REASON_TARGET_LOST, provenKw);
             }
         }
     }

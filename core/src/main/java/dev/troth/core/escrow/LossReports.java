@@ -6,7 +6,6 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Streams;
-import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.LossReport;
 import dev.troth.proto.OutcomeSummary;
@@ -18,17 +17,14 @@ import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Replaces the home's Notice in a round that a member has abandoned. Each member reports its lost pledges to the others,
- * and evaluates its own conditions and the target against their reports while the home is unreachable. Losses only grow,
- * so the members reach a fixed point.
+ * Propagates proven losses without the home, in a round that a member has abandoned. Each member that has the outcome
+ * names its lost pledges to the others, where the leaves that name them become false. Losses only grow, so the members
+ * reach a fixed point. No report changes a total: only the home knows what it committed of an abandoning member.
  */
 public final class LossReports {
     /** Bounds the names in one report to about 600 kB. */
@@ -51,39 +47,6 @@ public final class LossReports {
         this.resources = resources;
         this.participations = participations;
         this.recorder = recorder;
-    }
-
-    /** Reports the most that the home can have committed. Call it before this organization applies its Abandoned. */
-    public void reportAbandonment(Participation round, List<String> peerIds) {
-        if (!hasReports(round)) {
-            return;
-        }
-        Map<ResourceActor, Long> grantedKwByResource = new HashMap<>();
-        round.getPledges().listGrants().forEach(grant -> grantedKwByResource.put(grant.resource, grant.getHeldKw()));
-        Map<ResourceActor, Long> lostKwByResource = new LinkedHashMap<>();
-        for (OwnPledge pledge : round.getPledges().listPledges()) {
-            if (pledge.isFinished() || pledge.isWithdrawn()) {
-                continue;
-            }
-            ResourceActor resource = resources.getOwner(pledge);
-            long kw = pledge.getKw();
-            if (pledge.isShared()) {
-                long grantedKw = grantedKwByResource.getOrDefault(resource, 0L);
-                kw = Math.min(kw, grantedKw);
-                grantedKwByResource.put(resource, grantedKw - kw);
-            }
-            if (kw > 0) {
-                lostKwByResource.merge(resource, pledge.isSet(PledgeField.OTHER_PRODUCT) ? 0 : kw, Long::sum);
-            }
-        }
-        if (!lostKwByResource.isEmpty()) {
-            sendReport(
-                    round,
-                    peerIds,
-                    createReport(lostKwByResource)
-                            .setResourceCount(lostKwByResource.size())
-                            .setNamesOmitted(true));
-        }
     }
 
     /** A report can precede the outcome. One that precedes the announcement concerns no pledge here. */
@@ -112,14 +75,14 @@ public final class LossReports {
             OutcomeSummary outcome = round.getOutcome();
             if (hasReports(round) && outcome != null && outcome.getStatus() == ROUND_STATUS_FINALIZED) {
                 round.getPledges().runWithoutCachingPages(() -> {
-                    recordNotices(round);
+                    recorder.recordLostDependents(round);
                     reportCancelled(round, peerIds.get());
                 });
             }
         }
     }
 
-    /** A round without warnings has no monitor of its home. After the window, a decline would deny a delivery. */
+    /** Reports apply to rounds since version 4, until the end of the window. */
     private boolean hasReports(Participation round) {
         return log.getRules().has(Feature.LOSS_REPORTS)
                 && round.getRules().has(Feature.WARNINGS)
@@ -127,49 +90,35 @@ public final class LossReports {
                 && log.getTimeMillis() < round.getWindow().getEndMillis();
     }
 
-    /** A reachable home knows the exact amounts and can call standby, so only the proven losses precede its Notice. */
-    private void recordNotices(Participation round) {
-        recorder.recordLostDependents(round);
-        if (round.getWarningState().homeUnreachable()) {
-            Effects effects = new Effects(round, round.getRemainingKw());
-            effects.addUnsupportedEffects(new BlockContext(log.getTimeMillis(), log.getRules()));
-            recorder.recordChanges(round, effects.getChanges());
-        }
-    }
-
     private void reportCancelled(Participation round, List<String> peerIds) {
         BitSet reportedIndexes = round.getReportedLosses();
         List<OwnPledge> lost = new ArrayList<>();
-        Map<ResourceActor, Long> lostKwByResource = new LinkedHashMap<>();
-        Map<ResourceActor, Long> remainingKwByResource = new HashMap<>();
+        Map<ResourceActor, Long> maxRemainingKwByResource = new HashMap<>();
         for (OwnPledge pledge : round.getPledges().listPledges()) {
-            if (!pledge.isCommitted() || reportedIndexes.get(pledge.getIndex())) {
+            if (!pledge.wasAccepted() || reportedIndexes.get(pledge.getIndex())) {
                 continue;
             }
             boolean isCancelled = pledge.isDeclined() || pledge.isExpired() || pledge.hasLostCondition();
-            long countedKw = pledge.getCountedKw() > 0 ? pledge.getCommittedKw() : 0;
-            (isCancelled ? lostKwByResource : remainingKwByResource)
-                    .merge(resources.getOwner(pledge), isCancelled ? countedKw : pledge.getCommittedKw(), Long::sum);
-            if (isCancelled) {
+            if (!isCancelled) {
+                maxRemainingKwByResource.merge(
+                        resources.getOwner(pledge),
+                        LostConditions.isCallable(round, pledge) ? pledge.getKw() : pledge.getCommittedKw(),
+                        Long::sum);
+            } else if (pledge.isCommitted() && lost.size() < MAX_NAMED_PLEDGE_COUNT) {
                 lost.add(pledge);
             }
         }
         if (lost.isEmpty()) {
             return;
         }
-        LossReport.Builder report = createReport(lostKwByResource)
-                .setResourceCount((int) lostKwByResource.keySet().stream()
-                        .filter(resource -> !remainingKwByResource.containsKey(resource))
-                        .count())
-                .setNamesOmitted(lost.size() > MAX_NAMED_PLEDGE_COUNT);
-        if (!report.getNamesOmitted()) {
-            lost.forEach(pledge -> report.addPledgeNames(pledge.getName()));
-            lostKwByResource
-                    .keySet()
-                    .forEach(resource -> report.addResources(ResourceLoss.newBuilder()
-                            .setName(Identifiers.getName(resource.getId()))
-                            .setRemainingKw(remainingKwByResource.getOrDefault(resource, 0L))));
-        }
+        LossReport.Builder report = LossReport.newBuilder();
+        lost.forEach(pledge -> report.addPledgeNames(pledge.getName()));
+        lost.stream()
+                .map(resources::getOwner)
+                .distinct()
+                .forEach(resource -> report.addResources(ResourceLoss.newBuilder()
+                        .setName(Identifiers.getName(resource.getId()))
+                        .setRemainingKw(maxRemainingKwByResource.getOrDefault(resource, 0L))));
         participations.recordEvent(
                 round,
                 ParticipationEvent.newBuilder()
@@ -178,18 +127,6 @@ public final class LossReports {
                                         lost.stream().map(OwnPledge::getIndex).toList()))
                         .build());
         sendReport(round, peerIds, report);
-    }
-
-    private static LossReport.Builder createReport(Map<ResourceActor, Long> lostKwByResource) {
-        SortedMap<String, Long> kwByZone = new TreeMap<>();
-        lostKwByResource.forEach((resource, kw) -> {
-            if (kw > 0 && !resource.getZone().isEmpty()) {
-                kwByZone.merge(resource.getZone(), kw, Long::sum);
-            }
-        });
-        return LossReport.newBuilder()
-                .setKw(lostKwByResource.values().stream().mapToLong(kw -> kw).sum())
-                .addAllZones(ReceivedLosses.listZones(kwByZone));
     }
 
     private void sendReport(Participation round, List<String> peerIds, LossReport.Builder report) {

@@ -4,18 +4,15 @@ import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ConditionInputs;
-import dev.troth.proto.PeerLosses;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the committed pledges whose conditions this organization's own declines, or other members' abandonments, have made
- * false, before the home's Notice says so. It assumes that all other pledges are delivered, so that Notice names each too.
+ * Finds the committed pledges whose conditions this organization's own declines, or other members' abandonments and loss
+ * reports, have made false. It assumes that all other pledges are delivered, so each loss is proven without the home.
  *
  * @param indexes the lost pledges, by {@link OwnPledge#getIndex}
  * @param maxRemainingKw the most of the round's committed kW that can still hold
@@ -37,17 +34,13 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             ConditionInputs inputs,
             Predicate<OwnPledge> isDeclined) {
         if (round.getTerms().getStandbyKw() == 0) {
-            return solve(round, accepted, committedKw, totalKw, inputs, isDeclined, null);
+            return solve(round, accepted, committedKw, totalKw, inputs, isDeclined);
         }
         // A call may restore a condition, so only one that is false whatever the home calls is lost.
         long[] possibleKw = IntStream.range(0, accepted.size())
                 .mapToLong(position -> {
                     OwnPledge pledge = accepted.get(position);
-                    return !pledge.isWithdrawn()
-                                    && pledge.hasOptions()
-                                    && pledge.getTerms().getStandby()
-                            ? pledge.getKw()
-                            : committedKw.applyAsLong(position);
+                    return isCallable(round, pledge) ? pledge.getKw() : committedKw.applyAsLong(position);
                 })
                 .toArray();
         return solve(
@@ -56,23 +49,15 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
                 position -> possibleKw[position],
                 2 * Limits.MAX_TOTAL_KW,
                 ConditionInputs.getDefaultInstance(),
-                isDeclined,
-                null);
+                isDeclined);
     }
 
-    /**
-     * Finds the pledges whose conditions cannot be shown to hold without the home: no standby is called, and all that the
-     * members have reported is lost. {@code maxRemainingKw} is then a lower bound.
-     */
-    static LostConditions findUnsupported(Participation round, List<OwnPledge> accepted) {
-        return solve(
-                round,
-                accepted,
-                position -> accepted.get(position).getCommittedKw(),
-                round.getKwBeforeParticipantLosses() - round.getPeerLosses().getKw(),
-                round.getRetainedConditionInputs(),
-                pledge -> pledge.isDeclined() || pledge.isExpired(),
-                round.getPeerLosses());
+    /** Returns whether a call of standby may commit {@code pledge} at its offered amount. */
+    static boolean isCallable(Participation round, OwnPledge pledge) {
+        return round.getTerms().getStandbyKw() != 0
+                && !pledge.isWithdrawn()
+                && pledge.hasOptions()
+                && pledge.getTerms().getStandby();
     }
 
     private static LostConditions solve(
@@ -81,8 +66,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             IntToLongFunction committedKw,
             long totalKw,
             ConditionInputs inputs,
-            Predicate<OwnPledge> isDeclined,
-            @Nullable PeerLosses losses) {
+            Predicate<OwnPledge> isDeclined) {
         BitSet delivering = new BitSet();
         boolean hasDecline = false;
         long ownKw = 0;
@@ -96,7 +80,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
         }
         BitSet lost = new BitSet();
         if (!hasDecline
-                && losses == null
+                && !round.hasPeerLosses()
                 && round.getAbandonedWithoutOutcomeBy().isEmpty()) {
             return new LostConditions(lost, totalKw);
         }
@@ -106,13 +90,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
         Selection selection = Solver.compile(
                         round.getTerms(),
                         round.getRules(),
-                        new OwnConditions(
-                                round,
-                                accepted,
-                                committedKw,
-                                othersKw,
-                                inputs,
-                                Objects.requireNonNullElse(losses, PeerLosses.getDefaultInstance())))
+                        new OwnConditions(round, accepted, committedKw, othersKw, inputs))
                 .restoreSelection(
                         othersPosition + 1,
                         position -> position == othersPosition ? othersKw : committedKw.applyAsLong(position));

@@ -129,6 +129,10 @@ public final class OutcomeForwarding {
         }
         OutcomeSummary summary =
                 verifyOutcome(round, inbound.message().getForwardedOutcome().getReceipt(), federation);
+        Resolutions.checkSummary(summary);
+        if (summary.getUnknownFields().getSerializedSize() > 0) {
+            throw new InvalidMessageException("the summary in receipt has an unknown field");
+        }
         participations.recordEvent(
                 round,
                 HomeMessages.createEvent(inbound)
@@ -143,6 +147,7 @@ public final class OutcomeForwarding {
                 streams, log.getRules(), Feature.OUTCOME_FORWARDING, round, peerIds, message);
     }
 
+    /** Checks only the certificate. A forwarder that refused a summary from its own archive would retry indefinitely. */
     private static OutcomeSummary verifyOutcome(Participation round, ByteString receipt, Federation federation)
             throws InvalidMessageException {
         VerifiedMessage verified;
@@ -158,11 +163,6 @@ public final class OutcomeForwarding {
                 || !message.hasOutcome()) {
             throw new InvalidMessageException("receipt does not certify the outcome of round " + round.getId());
         }
-        OutcomeSummary summary = message.getOutcome().getSummary();
-        Resolutions.checkSummary(summary);
-        if (summary.getUnknownFields().getSerializedSize() > 0) {
-            throw new InvalidMessageException("the summary in receipt has an unknown field");
-        }
-        return summary;
+        return message.getOutcome().getSummary();
     }
 }

@@ -4,11 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.clearing.Conditions;
-import dev.troth.core.rules.Feature;
 import dev.troth.proto.CommittedZone;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionInputs;
-import dev.troth.proto.PeerLosses;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.AbstractList;
@@ -25,7 +23,7 @@ import java.util.stream.IntStream;
 /**
  * One organization's pledges in a finalized round, with conditions that need no pledge of another organization. The last
  * candidate stands for the total of the others. A leaf about them that the outcome's inputs omit counts as true, unless it
- * names a member that has abandoned the round without its outcome, or the given losses of other members make it false.
+ * names a member that has abandoned the round without its outcome, or a pledge or resource that a member has reported as lost.
  */
 final class OwnConditions extends AbstractList<Candidate> {
     /** A pledge counts itself, so this always holds. */
@@ -51,8 +49,7 @@ final class OwnConditions extends AbstractList<Candidate> {
             List<OwnPledge> accepted,
             IntToLongFunction committedKw,
             long othersKw,
-            ConditionInputs inputs,
-            PeerLosses losses) {
+            ConditionInputs inputs) {
         product = round.getProduct();
         abandoningIds = Set.copyOf(round.getAbandonedWithoutOutcomeBy());
         this.accepted = accepted;
@@ -71,22 +68,12 @@ final class OwnConditions extends AbstractList<Candidate> {
                 othersKwByZone.computeIfPresent(getZone(pledge), (_, zoneKw) -> zoneKw - kw);
             }
         }
-        losses.getFalseLeavesList().forEach(leaves -> lostLeavesByIndex.put(leaves.getNumber(), leaves.getPositions()));
-        // The inputs omit a zone to which this organization adds nothing, so none of it is proven to remain.
-        // An earlier round can lack the inputs altogether.
-        losses.getZonesList().stream()
-                .filter(zone ->
-                        round.getRules().has(Feature.LOSS_REPORTS) || othersKwByZone.containsKey(zone.getZone()))
-                .forEach(zone -> othersKwByZone.put(
-                        zone.getZone(), othersKwByZone.getOrDefault(zone.getZone(), 0L) - zone.getKw()));
+        round.getPeerLosses()
+                .getFalseLeavesList()
+                .forEach(leaves -> lostLeavesByIndex.put(leaves.getNumber(), leaves.getPositions()));
         omittedResourceCount = inputs.getParticipantCount() == 0
                 ? Integer.MAX_VALUE
-                : Math.max(
-                        0,
-                        inputs.getParticipantCount()
-                                - losses.getResourceCount()
-                                - resourceNumbers.size()
-                                - Long.signum(othersKw));
+                : Math.max(0, inputs.getParticipantCount() - resourceNumbers.size() - Long.signum(othersKw));
     }
 
     @Override

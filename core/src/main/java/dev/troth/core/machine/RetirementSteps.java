@@ -100,7 +100,6 @@ final class RetirementSteps {
                     .forEach(peerId -> actors.streams.send(peerId, round.getId(), message));
         }
         if (round.getOutcome() == null) {
-            actors.escrow.getLossReports().reportAbandonment(round, peerIds);
             actors.forwarding.requestOutcome(round, peerIds);
         }
     }

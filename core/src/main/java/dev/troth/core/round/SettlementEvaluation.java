@@ -55,19 +55,7 @@ final class SettlementEvaluation {
                         undeclined,
                         PledgeSets.unite(holding, round.getSettlement().getLost())),
                 notice::addLostNumbers);
-        if (round.getRules().has(Feature.LOSS_REPORTS)) {
-            notice.setParticipantLostKw(sumParticipantLostKw(round, holding));
-        }
         return round.newLinkedEvent().setNoticeSent(notice).build();
-    }
-
-    private static long sumParticipantLostKw(RoundActor round, BitSet holding) {
-        AcceptedPledges pledges = round.getPledges();
-        int homeIndex = round.getHomeIndex();
-        return PledgeSets.subtract(pledges.selectByOwner(ownerIndex -> ownerIndex != homeIndex), holding).stream()
-                .filter(index -> pledges.getCountedKw(index) > 0)
-                .mapToLong(round::getCommittedKw)
-                .sum();
     }
 
     /** A deferred effect may rest on the pledges that were READY, and on those whose organization has applied. */

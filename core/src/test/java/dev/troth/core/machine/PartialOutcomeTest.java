@@ -9,7 +9,6 @@ import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createRetire;
 import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.core.machine.Scenario.REPLY_MILLIS;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_CONDITION_LOST;
@@ -22,18 +21,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Caller;
+import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.ForwardOutcome;
 import dev.troth.proto.ForwardedOutcome;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
@@ -197,12 +202,10 @@ class PartialOutcomeTest {
         run.checkHistory();
     }
 
-    /** The lower target does not wait for every owner's answer, so east's effects are deferred. */
-    @ParameterizedTest
-    @ValueSource(longs = {40, 120})
-    void notifiesAnEffectThatNeedsTheAbandoningMemberThroughATotalOrAThirdMember(long targetKw)
-            throws VerificationException {
-        var run = new Run(Rules.NEWEST, createRoundTerms(targetKw));
+    /** The target waits for every owner's answer, so no effect is deferred. */
+    @Test
+    void notifiesAnEffectThatNeedsTheAbandoningMemberThroughAThirdMember() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(110));
         run.submitConditional("east", "dependent", NEEDS_WEST);
         run.submitConditional("north", "indirect", requirePledge("east:dependent"));
         run.submitConditional("east", "returning", requirePledge("north:indirect"));
@@ -210,9 +213,7 @@ class PartialOutcomeTest {
                 "north",
                 "resource",
                 Condition.newBuilder().setRequiresResource("east:plant").build());
-        // Without the others, north's base and this pledge remain.
         run.submitConditional("north", "met", requireTotal(40));
-        run.submitConditional("north", "missed", requireTotal(51));
 
         run.loseHomeAfterPartialOutcome();
         run.runUntilWindowStart();
@@ -220,53 +221,94 @@ class PartialOutcomeTest {
         assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST))
                 .containsExactly("east:dependent", "east:returning");
         assertThat(run.listNotified("north", NOTICE_REASON_CONDITION_LOST))
-                .containsExactlyInAnyOrder("north:indirect", "north:resource", "north:missed");
-        assertThat(run.listEffects("east")).hasSize(targetKw == 40 ? 0 : 2);
-        assertThat(run.listNotified("north", NOTICE_REASON_TARGET_LOST).contains("north:base"))
-                .isEqualTo(targetKw == 120);
-        run.checkHistory();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {30, 31})
-    void notifiesTheLossOfTheTarget(long targetKw) throws VerificationException {
-        var run = new Run(Rules.NEWEST, createRoundTerms(targetKw));
-
-        run.loseHomeAfterPartialOutcome();
-        run.runUntilWindowStart();
-
-        assertThat(run.listNotices("north"))
-                .extracting(EffectNotice::getReason, EffectNotice::getRemainingKw)
-                .isEqualTo(targetKw == 30 ? List.of() : List.of(tuple(NOTICE_REASON_TARGET_LOST, 30L)));
+                .containsExactlyInAnyOrder("north:indirect", "north:resource");
+        assertThat(run.listEffects("east")).hasSize(2);
         run.checkHistory();
     }
 
     @Test
-    void subtractsTheAbandoningMemberFromItsZoneAndFromTheParticipants() throws VerificationException {
+    @Tag("known-issue")
+    void onlyWarnsAnEffectThatNeedsTheAbandoningMemberThroughATotal() throws VerificationException {
         var run = new Run(Rules.NEWEST, createRoundTerms(1));
-        run.putResource("west:zoned", createResourceTerms(100).setZone("coast"));
-        run.putResource("east:zoned", createResourceTerms(100).setZone("coast"));
-        run.putResource("north:zoned", createResourceTerms(100).setZone("hills"));
-        run.submitAccepted(ROUND, "zoned", createShared("west:zoned", 20));
-        run.submitAccepted(ROUND, "zoned", createFirm("east:zoned", 5));
-        run.submitAccepted(ROUND, "zoned", createFirm("north:zoned", 5));
-        run.submitConditional("east", "coast-met", requireZone("coast", 5));
-        run.submitConditional("east", "coast-missed", requireZone("coast", 6));
-        run.submitConditional("east", "hills", requireZone("hills", 5));
+        for (String organizationId : List.of("west", "east")) {
+            run.putResource(organizationId + ":zoned", createResourceTerms(100).setZone("coast"));
+            run.submitAccepted(ROUND, "zoned", createFirm(organizationId + ":zoned", 5));
+        }
+        run.submitConditional("east", "total", requireTotal(100));
+        run.submitConditional("east", "zone", requireZone("coast", 10));
         run.submitConditional(
                 "east",
-                "count-met",
-                Condition.newBuilder().setParticipantsAtLeast(4).build());
-        run.submitConditional(
-                "east",
-                "count-missed",
+                "count",
                 Condition.newBuilder().setParticipantsAtLeast(5).build());
 
         run.loseHomeAfterPartialOutcome();
         run.runUntilWindowStart();
 
-        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST))
-                .containsExactly("east:coast-missed", "east:count-missed");
+        assertThat(run.listEffects("east")).hasSize(4);
+        assertOnlyWarned(run, "east");
+        run.checkHistory();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void onlyWarnsOfATargetThatNeedsTheAbandoningMember() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(31));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("north")).hasSize(1);
+        assertOnlyWarned(run, "north");
+        run.checkHistory();
+    }
+
+    @Test
+    void keepsTheEffectsOfACappedRoundThatLeftOutTheAbandoningMember() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(70).setCapKw(70));
+        run.submitAccepted(ROUND, "surplus", createFirm("west:plant", 60).setPricePerMwh(900));
+        run.submitConditional("east", "total", requireTotal(40));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertOnlyWarned(run, "east");
+        run.checkHistory();
+    }
+
+    @Test
+    void keepsAConditionOnAZoneInWhichItsOwnerHasNoPledge() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(1));
+        for (String organizationId : List.of("west", "north")) {
+            run.putResource(organizationId + ":zoned", createResourceTerms(100).setZone("coast"));
+            run.submitAccepted(ROUND, "zoned", createFirm(organizationId + ":zoned", 20));
+        }
+        run.submitConditional("east", "zone", requireZone("coast", 20));
+
+        run.loseHomeAfterPartialOutcome();
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertOnlyWarned(run, "east");
+        run.checkHistory();
+    }
+
+    /** West's pledge is firm, unconditional and accepted, and the round has no cap. */
+    @Test
+    void keepsATotalThatTheHomeReachedAfterTheAbandonment() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(40));
+        run.submitConditional("east", "total", requireTotal(40));
+        run.federation.execute("west", ADMIN, createRetire("home"));
+        run.runUntilFinalized();
+        run.federation.runFor(REPLY_MILLIS);
+        assertThat(run.getRound("east", ROUND).getCommittedKw()).isEqualTo(40);
+
+        run.federation.isolate("home", FOREVER);
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertThat(run.listNotices("east")).isEmpty();
+        assertThat(run.listNotices("north")).isEmpty();
         run.checkHistory();
     }
 
@@ -300,35 +342,34 @@ class PartialOutcomeTest {
         run.checkHistory();
     }
 
-    /** 80 kW remain after the decline, and 40 kW without west and the second condition. */
+    /** 70 kW remain after the decline, and 40 kW without west. */
     @ParameterizedTest
     @ValueSource(strings = {"home", "east", "north"})
-    void subtractsADeclineOnceThatTheHomeHasAnnounced(String ownerId) throws VerificationException {
+    void keepsATotalAfterADeclineThatTheHomeHasAnnounced(String ownerId) throws VerificationException {
         var run = new Run(Rules.NEWEST, createRoundTerms(40));
         run.putResources(100, ownerId + ":early");
         run.submitAccepted(ROUND, "early", createFirm(ownerId + ":early", 20));
         run.submitConditional("east", "met", requireTotal(40));
-        run.submitConditional("east", "missed", requireTotal(51));
         run.runUntilFinalized();
         run.federation.isolate("west", RECONNECT_MILLIS);
         run.federation.runFor(REPLY_MILLIS);
         run.federation.execute(
                 ownerId, AGENT, Requests.createResponse(ownerId + ":early", EffectResponse.EFFECT_RESPONSE_DECLINED));
         run.federation.runFor(REPLY_MILLIS);
-        assertThat(run.getRound("east", ROUND).getRemainingKw()).isEqualTo(80);
+        assertThat(run.getRound("east", ROUND).getRemainingKw()).isEqualTo(70);
         run.federation.isolate("home", FOREVER);
         run.federation.storeCheckpoints();
 
         run.retireHomeAtWest();
         run.runUntilWindowStart();
 
-        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:missed");
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).isEmpty();
         assertThat(run.listNotified("north", NOTICE_REASON_TARGET_LOST)).isEmpty();
         run.checkHistory();
     }
 
     @Test
-    void subtractsAnAbandonmentOnceThatTheHomeHasAnnounced() throws VerificationException {
+    void keepsATotalAfterAnAbandonmentThatTheHomeHasAnnounced() throws VerificationException {
         var run = new Run(Rules.NEWEST, createRoundTerms(40));
         run.submitConditional("east", "total", requireTotal(40));
         run.runUntilFinalized();
@@ -392,9 +433,28 @@ class PartialOutcomeTest {
     }
 
     @Test
+    void keepsAConditionOnAResourceThatACallOfStandbyCanRestore() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(70).setCapKw(70).setStandbyKw(30));
+        run.submitAccepted(
+                ROUND, "spare", createFirm("north:plant", 30).setStandby(true).setPricePerMwh(900));
+        run.submitConditional(
+                "east",
+                "resource",
+                Condition.newBuilder().setRequiresResource("north:plant").build());
+        run.loseHomeAfterPartialOutcome();
+
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.runUntilWindowStart();
+
+        assertThat(run.listEffects("east")).hasSize(1);
+        assertOnlyWarned(run, "east");
+        run.checkHistory();
+    }
+
+    @Test
     void leavesTheTotalsToAHomeThatIsReachable() throws VerificationException {
         var run = new Run(Rules.NEWEST, createRoundTerms(30));
-        // West's report counts this pledge, which the home does not commit.
         run.submitConditional("west", "unmet", requirePledge("north:absent"));
         run.submitConditional("east", "total", requireTotal(40));
         run.runUntilFinalized();
@@ -408,7 +468,7 @@ class PartialOutcomeTest {
     }
 
     @Test
-    void tellsAHomeThatReturnsOfAnEffectThatEndedOnALowerBound() throws VerificationException {
+    void keepsATotalThatHoldsWithoutAnUncommittedOffer() throws VerificationException {
         var run = new Run(Rules.NEWEST, createRoundTerms(30));
         run.submitConditional("west", "unmet", requirePledge("north:absent"));
         run.submitConditional("east", "total", requireTotal(40));
@@ -416,9 +476,9 @@ class PartialOutcomeTest {
         run.loseHomeAfterPartialOutcome();
         run.runUntilWindowStart();
 
-        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:total");
+        assertOnlyWarned(run, "east");
         run.checkHistory();
-        assertThat(run.getRound(ROUND).getRemainingKw()).isEqualTo(30);
+        assertThat(run.getRound(ROUND).getRemainingKw()).isEqualTo(40);
     }
 
     @Test
@@ -530,6 +590,39 @@ class PartialOutcomeTest {
     }
 
     @Test
+    void answersARequestWithACertifiedSummaryThatTheRequesterRejects() {
+        var run = new Run();
+        run.federation.forwardsOutcomes = false;
+        run.loseHomeAfterPartialOutcome();
+        UnknownFieldSet unknownFields = UnknownFieldSet.newBuilder()
+                .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                .build();
+        StreamMessage outcome = StreamMessage.newBuilder()
+                .setRoundName("peak")
+                .setOutcome(Outcome.newBuilder()
+                        .setSummary(OutcomeSummary.newBuilder()
+                                .setStatus(ROUND_STATUS_FINALIZED)
+                                .setCommittedKw(60)
+                                .setUnknownFields(unknownFields)))
+                .build();
+
+        CommandResult result = run.federation.execute(
+                "east",
+                Caller.newBuilder().setRole(Role.ROLE_OPERATOR).build(),
+                Command.newBuilder()
+                        .setForwardOutcome(ForwardOutcome.newBuilder()
+                                .setRoundId(ROUND)
+                                .setReceipt(TestReceipts.createReceipt("home", "east", outcome)))
+                        .build());
+        run.federation.runFor(REPLY_MILLIS);
+
+        assertThat(result).isInstanceOf(CommandResult.OfRound.class);
+        assertThat(run.federation.getOrganization("west").listInvalidMessageReasons())
+                .containsExactly("the summary in receipt has an unknown field");
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+    }
+
+    @Test
     void sendsNoNewMessageToAMemberOfVersion4() throws VerificationException {
         var run = new Run(Rules.VERSION_4, createRoundTerms(50));
         run.federation.getOrganization("west").rules = Rules.NEWEST;
@@ -541,7 +634,6 @@ class PartialOutcomeTest {
         run.runUntilWindowStart();
 
         assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-        assertThat(run.listNotified("north", NOTICE_REASON_TARGET_LOST)).containsExactly("north:base");
         assertThat(run.federation.getOrganization("east").listInvalidMessageReasons())
                 .isEmpty();
         assertOnlyWarned(run, "east");

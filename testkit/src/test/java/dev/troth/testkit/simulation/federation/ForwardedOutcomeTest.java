@@ -13,17 +13,16 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.stream.Receipts;
 import dev.troth.ledger.stream.VerifiedMessage;
 import dev.troth.node.api.TrothService;
-import dev.troth.proto.EffectNotice;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
-import dev.troth.proto.NoticeReason;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.RoundUpdate;
+import dev.troth.proto.WarningReason;
 import dev.troth.proto.Window;
 import dev.troth.testkit.simulation.Profile;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -99,10 +98,10 @@ class ForwardedOutcomeTest {
                         .getUpdatesList())
                 .extracting(RoundUpdate::getStatus)
                 .containsExactly(ROUND_STATUS_OPEN, ROUND_STATUS_ABANDONED, ROUND_STATUS_FINALIZED);
-        assertThat(call(east, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()))
-                        .getNoticesList())
-                .extracting(EffectNotice::getReason)
-                .containsExactly(NoticeReason.NOTICE_REASON_TARGET_LOST);
+        var feed = call(east, service -> service.listEffects(ADMIN, ListEffectsRequest.getDefaultInstance()));
+        assertThat(feed.getNoticesList()).isEmpty();
+        assertThat(feed.getWarningsList().getLast().getReason())
+                .isEqualTo(WarningReason.WARNING_REASON_PARTLY_ABANDONED);
     }
 
     private void openRound() {
