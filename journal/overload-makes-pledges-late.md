@@ -98,12 +98,14 @@ The rows are sorted by the median acknowledgement in the first 5.6 s, before the
 | 4 | Yes | 420 | 224 | 8.5 | 11.1 |
 | 2 | No | 428 | 208 | 2.6 | 11.6 |
 | 1 | Yes | 484 | 275 | 8.6 | 11.3 |
+| 7 | Yes, with one 0.4.0 follower in each group | 492 | 279 | 9.8 | 11.1 |
 | 6 | Yes | 554 | 301 | 7.3 | 11.4 |
 | 5 | No | 626 | 332 | 9.2 | 11.3 |
+| 8 | No | 688 | 366 | 17.5 | 11.2 |
 
-The runs with the fix had more late pledges on average, 267 against 199, but they lie within the range of the others, and the count follows that median in both builds. So these runs show no gain, and cannot exclude a cost of that size.
-The last effect came after over 7 s in all three runs with the fix and in one without it. In the three of those whose logs were read, the busiest organization's store fell behind, and its next blocks had no `common_deadline_work`.
-That deserves a comparison on an idle machine. The fix stays for the three cases of its tests, in which every timely pledge was refused without it.
+The runs with the fix had more late pledges on average, 270 against 241, but they lie within the range of the others, and the count follows that median in both builds. So these runs show no gain, and cannot exclude a cost of that size.
+The last effect came after over 7 s in all four runs with the fix and in two without it. In the three of those whose logs were read, the busiest organization's store fell behind, and its next blocks had no `common_deadline_work`.
+That deserves a comparison on an idle machine. The history checker ran after runs 1, 2 and 7, and found no violation. The fix stays for the three cases of its tests, in which every timely pledge was refused without it.
 
 **Another owner's pledges count for 15 s of a stall, not 30 s.** It then [reports the home as unreachable](stopped-home-reachable.md#heartbeats-without-progress), and refuses new pledges as retryable without holding capacity.
 That made the first form of the 25 s test fail, whose remote pledges came after 18 s. The test now sends remote pledges after 12 s and local ones after 18 s. Both cases fail without the fix.
