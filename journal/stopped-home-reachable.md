@@ -53,3 +53,15 @@ It lasted over 70 s if only the leader's link was narrow, although a standby rou
 **Fix.** That case has its own timer, which any fragment restarts and which does not run during a transfer. A sender that lacks messages sends no fragments, so its detection takes no longer.
 
 **Tests.** `SlowRouteTest.keepsBothSidesReachableWhileOneSliceTakesOver15Seconds` and `keepsBothSidesReachableWhileTheActiveRouteDeliversDuplicates`. All four cases failed without the fix.
+
+## A busy relay hid the lost messages
+
+**Found by** a model that reviewed the fix for narrow links, before any release had it. It was shown only in the simulation.
+
+**Symptom.** A relayed sender whose heartbeats reported too few messages was still reachable after 20 s, while the relay sent 20 KB of its own every 2 s on a link of 2 Mbit/s.
+
+**Cause.** Any incomplete frame on the link counted as a transfer of each of its subscriptions, and so restarted the timer.
+
+**Fix.** An incomplete frame only pauses the timer. The sender's own fragments still restart it. So detection takes longer on a busy link, and a link that always has an incomplete frame still prevents it.
+
+**Test.** `FaultyPeerTest.reportsARelayedSenderThatLacksMessagesAsUnreachable`. Its case with 20 KB failed without the fix.

@@ -144,7 +144,8 @@ final class ReceivedStream {
         routes.onTick(elapsedMillis);
         rejectionAgeMillis += elapsedMillis;
         rejectionStall.onTick(elapsedMillis, cursor.getReceivedCount(), isRejectingBacklog());
-        senderLagStall.onTick(elapsedMillis, receivedFragmentCount, isSenderBehind());
+        // The frame may belong to another stream of a relay, so it pauses the timer and does not restart it.
+        senderLagStall.onTick(isAwaitingFrame() ? 0 : elapsedMillis, receivedFragmentCount, isSenderBehind());
         sendMissedKeyHistory(elapsedMillis);
         refusalAgeMillis += elapsedMillis;
         if (refusalAgeMillis >= KEY_HISTORY_INTERVAL_MILLIS) {
@@ -207,7 +208,12 @@ final class ReceivedStream {
     /** Replicas that have lost their disks hear each other, and so report that they are current. */
     private boolean isSenderBehind() {
         Subscription route = routes.getLastWorking();
-        return route != null && !route.isTransferring() && route.heartbeat.getSentCount() < cursor.getReceivedCount();
+        return route != null && route.heartbeat.getSentCount() < cursor.getReceivedCount();
+    }
+
+    private boolean isAwaitingFrame() {
+        Subscription route = routes.getLastWorking();
+        return route != null && route.awaitingFrame;
     }
 
     /** Heartbeats are of no use while all slices are rejected, or while the sender lacks messages that it has sent. */

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultyPeerTest {
     /** Any 32 bytes that are not a point of small order are an X25519 public key. */
@@ -76,6 +77,30 @@ class FaultyPeerTest {
 
         assertThat(receiver.leader.streams.isReachable(sender.id)).isTrue();
         assertThat(sender.leader.streams.isReachable(receiver.id)).isTrue();
+    }
+
+    /** The relay's own stream shares the link, and some of its frames are incomplete at a tick. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 20_000})
+    void reportsARelayedSenderThatLacksMessagesAsUnreachable(int relayMessageBytes) {
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+        federation.network.partition(
+                sender.listMachines(), federation.groups.get(3).listMachines());
+        federation.network.limitBandwidth(receiver.listMachines(), 2_000_000);
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        federation.runForMillis(3_000);
+        assertThat(receiver.leader.streams.isReachable(sender.id)).isTrue();
+        federation.network.setFrameInterceptor((from, _, frame) ->
+                List.of(from.getOrganizationId().equals(sender.id) ? clearSentCount(frame) : frame));
+
+        for (int index = 0; index < 10; index++) {
+            third.sendBatch(receiver, 1, relayMessageBytes, true);
+            federation.runForMillis(2_030);
+        }
+
+        assertThat(receiver.leader.streams.isReachable(sender.id)).isFalse();
+        assertThat(receiver.leader.streams.isReachable(third.id)).isTrue();
     }
 
     @Test
@@ -423,6 +448,15 @@ class FaultyPeerTest {
     }
 
     /** Changes the last byte of a slice, which belongs to a signature. */
+    private static ByteString clearSentCount(ByteString frame) {
+        StreamResponse.Builder response = parseResponse(frame).toBuilder();
+        if (!response.hasHeartbeat()) {
+            return frame;
+        }
+        response.getHeartbeatBuilder().clearSentCount();
+        return response.build().toByteString();
+    }
+
     private static ByteString alterSlice(ByteString frame) {
         StreamResponse.Builder response = parseResponse(frame).toBuilder();
         if (!response.hasFragment()) {
