@@ -12,7 +12,7 @@ and only then replaces the local manifest. The scrub that finds the loss still f
 The first version waited up to a minute for the block after the segment, as the adoption of a missing segment does. If that block's segment was lost too, only the waiting
 offloader could have adopted it. It now goes on, and its next pass takes both, the later one first.
 
-Fetching the blocks from the restored replica was not built. It uploads them itself, as a follower after 10 minutes in which the leader has published no segment.
+Fetching the blocks from the restored replica was not built. It uploads them itself, as a follower after 10 minutes in which the leader has published none of the segments that it waits for.
 The process script passed in 1 of 2 runs. In the other, ten restarts never made the restored replica the leader, so it uploaded nothing within the script's 45 s.
 
 **Test.** `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost`.
@@ -21,10 +21,19 @@ The process script passed in 1 of 2 runs. In the other, ten restarts never made 
 
 ## A restored follower does not upload
 
-**Found by** a model that [changed the timing of restarts](forgery-with-a-majority-of-keys.md#an-attempt-a-survey-before-the-first-block), in the simulation. It is open. In
-`StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost` the restored replica leads in 8 of 8 seeds, so that test never reaches the 10 minutes. As a follower, it had not uploaded the first segment after
-16 minutes, while it adopted 15 newer ones from the leader. The only copy of the lost blocks then stays on its disk until it leads.
+**Found by** a model that [changed the timing of restarts](forgery-with-a-majority-of-keys.md), in the simulation. In
+`StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost` the restored replica led in 8 of 8 seeds, so that test never reached the 10 minutes. As a follower, it had not uploaded the first segment after
+16 minutes, while it adopted 15 newer ones from the leader. The only copy of the lost blocks then stayed on its disk until it led.
 
-**Failed attempt.** Each adoption restarts the 10 minutes, even that of a newer segment. Restarting them only for an awaited segment changed nothing, so that is not the whole cause.
+**Cause.** The start of any adoption restarted the 10 minutes, in two ways that each sufficed. The leader published a newer segment every 50 s. And after about 10 minutes the stores had the lost segments'
+manifests again, without their objects, so the follower began adoptions that failed. (By reading, the other replicas' background scrubs had stored them.)
 
-`StoreScrubTest.uploadsNoLostSegmentFromARestoredFollower` is the expected failure.
+**Failed attempts.** The first fix ignored only the newer segments, and the test still failed. A trace of each pass showed the failed adoptions. The second ignored those too, and failed as well:
+a pass that had found a manifest for every segment ended the wait, even if it had rejected them.
+
+**Fix.** The wait restarts only when another replica's upload has passed the verification, and only if that segment is not newer than the one that began the wait. A rejected segment counts as unpublished. A leader that works through a backlog, from the newest
+segment to the oldest, still keeps its followers from uploading.
+
+**Test.** `StoreScrubTest.uploadsALostSegmentFromARestoredFollower`, which was the expected failure. It also checks that the follower has not uploaded after 9 minutes. The fix was not run on real processes.
+
+**Cost.** No further read or write in a healthy group.

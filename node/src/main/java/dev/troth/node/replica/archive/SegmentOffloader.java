@@ -50,7 +50,7 @@ public final class SegmentOffloader {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(10);
     private static final long STEP_BYTES = 2 << 20;
 
-    /** A follower uploads segments itself if the leader publishes none for this long. */
+    /** A follower uploads segments itself if the leader publishes none of the awaited ones for this long. */
     private static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMinutes(10);
@@ -98,6 +98,10 @@ public final class SegmentOffloader {
     private long firstHeight;
 
     private @Nullable Long publicationWaitStartNanos;
+
+    /** The first height of the unpublished segment that set {@link #publicationWaitStartNanos}. Later ones are not awaited. */
+    private long publicationWaitHeight;
+
     private boolean passHasUnpublishedSegment;
 
     /** Set by the pass's first failure of a store. The pass then only adopts missing segments, from any store. */
@@ -279,6 +283,7 @@ public final class SegmentOffloader {
         passHasUnpublishedSegment = true;
         if (publicationWaitStartNanos == null) {
             publicationWaitStartNanos = environment.getMonotonicNanos();
+            publicationWaitHeight = firstHeight;
         }
         return owner.isLeader().getAsBoolean()
                 || environment.getMonotonicNanos() - publicationWaitStartNanos >= PUBLICATION_TIMEOUT.toNanos();
@@ -289,13 +294,12 @@ public final class SegmentOffloader {
         if (manifest == null) {
             scheduleStep(STEP_INTERVAL, () -> continueUpload(upload, lastHeaderHash));
         } else {
-            continueAdoption(createAdoption(manifest, lastHeaderHash));
+            continueAdoption(createAdoption(manifest, lastHeaderHash), /* isOwnUpload= */ true);
         }
     }
 
     private void startAdoption(SegmentManifest published, ByteString lastHeaderHash) throws VerificationException {
-        publicationWaitStartNanos = null;
-        continueAdoption(createAdoption(published, lastHeaderHash));
+        continueAdoption(createAdoption(published, lastHeaderHash), /* isOwnUpload= */ false);
     }
 
     private SegmentAdoption createAdoption(SegmentManifest manifest, ByteString lastHeaderHash)
@@ -309,10 +313,14 @@ public final class SegmentOffloader {
         return new SegmentAdoption(archive, settings.store(), manifest, keys, lastHeaderHash);
     }
 
-    private void continueAdoption(SegmentAdoption adoption) throws VerificationException {
+    private void continueAdoption(SegmentAdoption adoption, boolean isOwnUpload) throws VerificationException {
         if (!adoption.verifyBlocks(STEP_BYTES)) {
-            scheduleStep(STEP_INTERVAL, () -> continueAdoption(adoption));
+            scheduleStep(STEP_INTERVAL, () -> continueAdoption(adoption, isOwnUpload));
             return;
+        }
+        // Neither a newer segment nor a manifest without its objects shows that the leader has the awaited segments.
+        if (!isOwnUpload && firstHeight <= publicationWaitHeight) {
+            publicationWaitStartNanos = null;
         }
         if (isAcknowledged(adoption.getEndSequences())) {
             adoption.replaceLocalSegment();
@@ -391,6 +399,7 @@ public final class SegmentOffloader {
 
     /** The next attempt uploads the local segment. If that fails too, the one after it waits. */
     private void rejectSegment() {
+        passHasUnpublishedSegment = true;
         if (!rejectedSegments.add(firstHeight)) {
             rejectedSegments.remove(firstHeight);
             retryTimesNanos.put(firstHeight, environment.getMonotonicNanos() + REJECTION_RETRY_DELAY.toNanos());

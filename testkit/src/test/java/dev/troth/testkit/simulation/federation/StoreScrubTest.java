@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A scrub passes only if each of two distinct stores has every offloaded segment. */
@@ -53,19 +52,19 @@ class StoreScrubTest extends OffloadScenario {
         }
     }
 
-    /** Passes while a follower misses its upload after 10 minutes. See journal/restored-segment-not-adopted.md. */
     @Test
-    @Tag("known-issue")
-    void uploadsNoLostSegmentFromARestoredFollower() {
+    void uploadsALostSegmentFromARestoredFollower() {
         // It restarts last, so another replica leads.
         SimulatedReplica restored = getReplica(2);
         restoreBackupBesideEmptyStores(restored);
 
-        simulation.runFor(Duration.ofMinutes(11));
+        simulation.runFor(Duration.ofMinutes(9));
+        assertThat(restored.getHistory().isOffloaded(1)).isFalse();
+        simulation.runFor(Duration.ofMinutes(2));
 
         assertThat(participant.findLeader()).isNotEqualTo(restored);
         assertThat(listFiles(restored, ".manifest")).isNotEmpty();
-        assertThat(restored.getHistory().isOffloaded(1)).isFalse();
+        assertThat(restored.getHistory().isOffloaded(1)).isTrue();
     }
 
     private void restoreBackupBesideEmptyStores(SimulatedReplica restored) {
