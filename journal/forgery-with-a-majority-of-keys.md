@@ -28,14 +28,27 @@ comes from somebody who saw the later history. A group must continue after a pow
 The argument does not cover a reachable peer with a later block. A model that reviewed it restored all three machines beside such a peer in the simulation, and sent a write every 10 ms. In three runs the first write was acknowledged
 114 to 215 ms after the start, and a replica halted after 326 to 659 ms. By then 21 to 45 writes had been acknowledged in the second history.
 
-The table's first row rejects waiting for every peer, but not a bounded wait. A group without a recovered majority could run the [survey of a declaration](declaration-beside-a-silent-peer.md) before it serves. That would add a round trip to
-each restart of a whole group, and up to 3 s beside a silent peer, as after a regional blackout. It was built, and not kept.
-`SiteRecoveryTest.acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeAReachablePeerHaltsThem` is the expected failure.
+The table's first row rejects waiting for every peer, but not a bounded wait.
 
-## An attempt: a survey before the first block
+## A survey before the first block
 
-A leader proposed nothing before it had surveyed the peers, unless its log ended with a block of a leader that its process had known. It then took a read height, so that a deposed leader could not mistake its successor's blocks
-for lost ones. A valid certificate above that height, with a current signer, halted it. In the simulation and in one run on real processes, two replicas halted and no write was acknowledged.
+**Fix.** A leader proposes nothing before it has run the [survey of a declaration](declaration-beside-a-silent-peer.md), unless its log ends with a block of a leader that its process has known (`RestartSurvey`).
+It then takes a read height, so that a deposed leader cannot mistake its successor's blocks for lost ones. A valid certificate above that height, with a current signer, halts it. The next leader does the same, and no block of a second history exists.
+
+**Failed attempts.** The first version failed 5 simulation tests. Four followed a declaration, where a second survey delayed the declaration's block. They passed once the handshake said whether a member was declared, and the leader then skipped the survey.
+In the fifth, the new timing left a restored replica a follower, which [never uploaded](restored-segment-not-adopted.md#a-restored-follower-does-not-upload). The survey was held back until that bug was fixed.
+
+| Idea | Why it was not used |
+| --- | --- |
+| Refuse clients, and let the blocks continue | The organization would confirm pledges while its agents cannot read their effects. Without a block, the wait is only a longer outage |
+| Propose one empty block, and wait for the peer's dispute | After the leader's halt, the other two would know a running group, and serve |
+
+**Test.** `RestartSurveyTest` replaces the expected failure. On real processes too, two replicas halted and no write was acknowledged.
+
+**Review.** A second model read the change for ways to halt or block a healthy group, and found none. A certified block is committed, so it is never above a read height that is taken after the report. Retired peers
+are not asked. A leader repeats the survey only if it gets no read height, and then it could not commit either.
+
+**Cost.**
 
 | The peer | From readiness to the first acknowledged write (simulation, one run each) |
 | --- | --- |
@@ -44,18 +57,11 @@ for lost ones. A valid certificate above that height, with a current signer, hal
 | Is silent | 2.95 s |
 | Is silent, but the replicas restarted one at a time, and the leader failed | 5 ms |
 
-The first version failed 5 simulation tests. Four followed a declaration, where a second survey delayed the declaration's block. They passed once the handshake said whether a member was declared, and the leader then skipped the survey.
+A peer of release 0.3.0 counts as silent. By reading, a single restarted replica surveys without need if it is elected before it has executed a block of a leader that it has known: when it replaces itself as the leader,
+or when its checkpoint is the log's last block.
 
-That left 1 failure in 803 tests: `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost`. The new timing left its restored replica a follower, which [never uploaded](restored-segment-not-adopted.md#a-restored-follower-does-not-upload).
-The survey was not kept for that failure alone. Fix that bug first.
-
-| Idea | Why it was not used |
-| --- | --- |
-| Refuse clients, and let the blocks continue | The organization would confirm pledges while its agents cannot read their effects. Without a block, the wait is only a longer outage |
-| Propose one empty block, and wait for the peer's dispute | After the leader's halt, the other two would know a running group, and serve |
-
-By reading, the attempt left three gaps. A read during the survey can return the restored state. A leader that kept running while it was cut off does not survey. A replica whose checkpoint is the log's last block
-surveys without need, because it does not know that block's term.
+**What remains** (by reading). The replicas are ready during the survey, so a read can return the restored state. No survey runs if the new leader kept running while it was cut off, or runs 0.4.0.
+A peer that answers after 3 s halts the group as before, after it has acknowledged writes.
 
 ## Old releases
 

@@ -21,7 +21,7 @@ The process script passed in 1 of 2 runs. In the other, ten restarts never made 
 
 ## A restored follower does not upload
 
-**Found by** a model that [changed the timing of restarts](forgery-with-a-majority-of-keys.md), in the simulation. In
+**Found by** a model that [changed the timing of restarts](forgery-with-a-majority-of-keys.md#a-survey-before-the-first-block), in the simulation. In
 `StoreScrubTest.adoptsTheUploadOfARestoredSegmentThatEveryStoreHasLost` the restored replica led in 8 of 8 seeds, so that test never reached the 10 minutes. As a follower, it had not uploaded the first segment after
 16 minutes, while it adopted 15 newer ones from the leader. The only copy of the lost blocks then stayed on its disk until it led.
 

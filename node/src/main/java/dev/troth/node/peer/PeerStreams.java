@@ -284,6 +284,20 @@ public final class PeerStreams implements Projection {
         return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.ANY_REPORT, keyEpoch).start();
     }
 
+    /**
+     * Surveys the peers for up to 3 s, and halts this replica if one holds a block that the log lacks. Call it on a leader that has
+     * certified its whole log. {@code readHeightSupplier} gives a height that is not below any that was committed before its call, and
+     * the result fails if that does.
+     */
+    public CompletableFuture<Void> checkForRollback(Supplier<CompletableFuture<Long>> readHeightSupplier) {
+        return collectReceptionReports(context.getKeySet().getEpoch())
+                .thenCompose(reports -> reports.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : readHeightSupplier
+                                .get()
+                                .thenCompose(height -> rollbackDetector.checkReports(reports, height)));
+    }
+
     /** Returns false only if the leader has had no working route from that organization, or that one none from this, for some seconds. */
     public boolean isReachable(String organizationId) {
         return statuses.isReachable(organizationId);

@@ -66,10 +66,8 @@ final class PeerSurvey {
     }
 
     private void runAttempt(int attemptIndex) {
-        long finalCount = reports.values().stream().filter(goal::isMetBy).count();
-        if (finalCount == peerIds.size() || attemptIndex == goal.maxAttemptCount) {
-            List.copyOf(connections.values()).forEach(Connection::close);
-            result.complete(new TreeMap<>(reports));
+        if (result.isDone() || isGoalMet() || attemptIndex == goal.maxAttemptCount) {
+            finishSurvey();
             return;
         }
         for (String peerId : peerIds) {
@@ -89,12 +87,24 @@ final class PeerSurvey {
         executor.schedule(ATTEMPT_INTERVAL, () -> runAttempt(attemptIndex + 1));
     }
 
+    private boolean isGoalMet() {
+        return reports.values().stream().filter(goal::isMetBy).count() == peerIds.size();
+    }
+
+    private void finishSurvey() {
+        List.copyOf(connections.values()).forEach(Connection::close);
+        result.complete(new TreeMap<>(reports));
+    }
+
     private Connection openConnection(Target target) {
         var handler = new FrameListener.Handler<StreamResponse>() {
             @Override
             public void onMessage(StreamResponse response) {
                 if (response.hasReception()) {
                     reports.put(target.peerId(), response.getReception());
+                    if (goal == Goal.ANY_REPORT && isGoalMet()) {
+                        finishSurvey();
+                    }
                 }
             }
 

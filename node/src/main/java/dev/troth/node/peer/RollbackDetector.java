@@ -11,6 +11,7 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.ConflictEvidence;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.ReceptionReport;
 import dev.troth.protocol.ApiException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -30,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * a majority of the organization was restored from old disks, and continuing would fork its history.
  *
  * <p>A certificate above the local height proves nothing, because this replica may be lagging. But block time never
- * decreases along a log, so a higher block with an earlier time than the local head cannot descend from that head.
+ * decreases along a log, so a higher block with an earlier time than the local head cannot descend from that head. Nor can
+ * a block above a read height that a leader has confirmed after the certificate arrived.
  *
  * <p>Retired keys may have leaked. A certificate that only they signed is therefore only listed if its peer has confirmed the
  * end of its epoch in this log, since a correct peer accepts only one history. Otherwise it suspends that peer's stream, and
@@ -176,21 +179,47 @@ final class RollbackDetector {
         diskExecutor.execute(() -> {
             peersBeingChecked.remove(peerId);
             try {
-                checkCertificate(peerId, remoteId, certificate);
+                checkCertificate(peerId, remoteId, certificate, /* readHeight= */ Long.MAX_VALUE);
             } catch (VerificationException | ApiException exception) {
                 LOGGER.debug("Cannot check the certificate from {}: {}", peerId, exception.getMessage());
             }
         });
     }
 
-    private void checkCertificate(String peerId, String remoteId, Certificate certificate)
+    /**
+     * Completes once no certificate of {@code reports} that a current key has signed has caused a halt.
+     *
+     * @param readHeight not below any height that was committed when the reports arrived
+     */
+    CompletableFuture<Void> checkReports(Map<String, ReceptionReport> reports, long readHeight) {
+        var result = new CompletableFuture<Void>();
+        diskExecutor.execute(() -> {
+            reports.forEach((peerId, report) -> {
+                for (Certificate certificate : List.of(report.getLastCertificate(), report.getEpochEnd())) {
+                    try {
+                        if (Certificates.hasSignerIn(certificate, context.getKeySet())) {
+                            checkCertificate(peerId, peerId, certificate, readHeight);
+                        }
+                    } catch (VerificationException | ApiException exception) {
+                        LOGGER.debug("Cannot check the report of {}: {}", peerId, exception.getMessage());
+                    }
+                }
+            });
+            // Queued behind a halt.
+            diskExecutor.execute(() -> result.complete(null));
+        });
+        return result;
+    }
+
+    /** No block above {@code readHeight} was committed in this log when {@code certificate} arrived. */
+    private void checkCertificate(String peerId, String remoteId, Certificate certificate, long readHeight)
             throws VerificationException {
         ChainState state = context.getChainState();
         if (state == null || state.getHeight() == 0) {
             return;
         }
         BlockHeader header = verifyInOwnEpoch(certificate);
-        if (mayDescendFrom(header, state)) {
+        if (mayDescendFrom(header, state) && state.getHeight() < readHeight) {
             return;
         }
         long ownHeight = Math.min(header.getHeight(), state.getHeight());

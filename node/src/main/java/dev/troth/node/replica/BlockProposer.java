@@ -13,6 +13,7 @@ import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
 import dev.troth.node.replica.admin.MemorySettingPoller;
 import dev.troth.node.replica.admin.RulesActivator;
+import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
@@ -74,6 +75,7 @@ final class BlockProposer {
     private final StageTimer timer;
     private final BackgroundSolver solver;
     private final DownlinkMonitor downlink;
+    private final RestartSurvey restartSurvey;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
     private volatile long budgetBytes;
@@ -173,6 +175,7 @@ final class BlockProposer {
         this.solver = solver;
         this.budgetBytes = new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes();
         this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
+        this.restartSurvey = new RestartSurvey(executor, log, peers, this::proposeWhenDue);
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(
                 loadedState.getLoadedHeight(),
@@ -195,7 +198,11 @@ final class BlockProposer {
 
     void onLeaderChanged(long term) {
         timer.onLeaderChanged();
-        String leaderId = log.getStatus().leaderId();
+        LogStatus status = log.getStatus();
+        String leaderId = status.leaderId();
+        if (leaderId != null) {
+            restartSurvey.onLeaderKnown(status.term());
+        }
         downlink.onLeaderChanged(
                 environment.getMonotonicNanos(), leaderId != null && !leaderId.equals(config.replicaId()));
         commands.advanceTerm(term);
@@ -335,6 +342,11 @@ final class BlockProposer {
         if (!current.receiving && state != null) {
             current.receiving = true;
             peers.startReceiving(state.getInboxState(), this::onSliceQueued);
+        }
+        // Receiving comes first, because it lets this leader answer the surveys of peers that restart with it.
+        if (current.inheritedHeight > 0 && !restartSurvey.allowsProposal(sealed.leaderTerm())) {
+            scheduleWakeUp(nowNanos, MAX_SLEEP.toNanos());
+            return;
         }
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         if (delayNanos == 0) {

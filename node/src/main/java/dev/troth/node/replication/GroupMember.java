@@ -183,6 +183,10 @@ final class GroupMember {
         return block == null ? ByteString.EMPTY : Hashes.hashInputs(block);
     }
 
+    boolean followsDeclaration() {
+        return recovery.followsDeclaration();
+    }
+
     BlockComparison getComparison() {
         return comparison;
     }
@@ -367,6 +371,7 @@ final class GroupMember {
         local.store().flush();
         RaftReplicaState.Builder state = describeState()
                 .setRecovered(recovery.isRecovered())
+                .setWasDeclared(recovery.isDeclared())
                 .setVotersSettled(participant != null && participant.hasSettledVoters())
                 .setLacksSigningKey(!recovery.isRecovered() && lacksSigningKey());
         if (participant != null && participant.hasLedCurrentTerm()) {

@@ -185,6 +185,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Boolean> followsDeclaration() {
+        return CompletableFuture.supplyAsync(
+                () -> Objects.requireNonNull(member).followsDeclaration(), executor);
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> findConflictingReplica(BlockHeader header) {
         var result = new CompletableFuture<Optional<String>>();
         // A plain task halts the replica on a disk error, which a future's stage would capture.

@@ -42,6 +42,7 @@ final class Recovery {
     private boolean firstStartSeen;
     private @Nullable LogPosition minimumPosition;
     private boolean recovered;
+    private boolean declared;
 
     /** @param ownState what this replica would answer */
     Recovery(String replicaId, RaftReplicaState ownState) {
@@ -86,6 +87,16 @@ final class Recovery {
     /** Ends the wait for answers, on an operator's word that no committed entry is beyond {@code position}. */
     void declareBound(LogPosition position) {
         minimumPosition = findLowest(minimumPosition, position);
+        declared |= !recovered;
+    }
+
+    boolean isDeclared() {
+        return declared;
+    }
+
+    /** Returns whether a declaration has ended the wait of this replica, or of one whose answer it has used. */
+    boolean followsDeclaration() {
+        return declared || answers.values().stream().anyMatch(RaftReplicaState::getWasDeclared);
     }
 
     void authorizeFirstStart() {

@@ -78,6 +78,9 @@ public interface ReplicatedLog {
     /** Fails as {@link #declareDiskIntact} would, and changes nothing. The result is empty unless this replica is recovering. */
     CompletableFuture<Optional<RemainingHistory>> checkDiskDeclaration(boolean acceptsDataLoss);
 
+    /** Returns whether this process's recovery has relied on an operator's declaration, at this replica or another. */
+    CompletableFuture<Boolean> followsDeclaration();
+
     /** Returns the member with the most recent log, if that has another block at the height of {@code header}. It takes up to 2 s. */
     CompletableFuture<Optional<String>> findConflictingReplica(BlockHeader header);
 

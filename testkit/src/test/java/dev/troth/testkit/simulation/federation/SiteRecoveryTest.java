@@ -212,37 +212,6 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertSnapshotRefusal("org-1 has received a block at height=");
     }
 
-    /** Passes while a group that restarts without a declaration serves before it has heard its peers. */
-    @Test
-    @Tag("known-issue")
-    void acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeAReachablePeerHaltsThem() {
-        List<SimulatedReplica> replicas = participant.getReplicas();
-        List<SimulatedStorage.Snapshot> snapshots =
-                replicas.stream().map(SiteRecoveryTest::takeSnapshot).toList();
-        int sharedHeight = monitor.getHeaders(participant.getId()).size();
-        call(survivor, submit("seen-by-the-peer"));
-        List<Runnable> restarts = replicas.stream()
-                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
-                .toList();
-        for (int index = 0; index < replicas.size(); index++) {
-            restoreMachine(replicas.get(index), snapshots.get(index));
-        }
-        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
-        simulation.runFor(ofSeconds(1));
-        restarts.forEach(Runnable::run);
-        List<CompletableFuture<?>> writes = new ArrayList<>();
-
-        assertThatThrownBy(() -> {
-                    for (int index = 0; index < 1_000; index++) {
-                        simulation.runFor(ofMillis(10));
-                        writes.add(send(survivor, putResource("resource-" + index)));
-                    }
-                })
-                .hasStackTraceContaining("the organization lost certified blocks");
-
-        assertThat(writes).anyMatch(write -> write.isDone() && !write.isCompletedExceptionally());
-    }
-
     @Test
     void declaresAnIntactDiskAlthoughThePeerReportsAForgedBlock() {
         var forgedCount = new AtomicInteger();
