@@ -39,4 +39,11 @@ Release 0.4.0 and commit 6b37b005 ran alternately, three times each, on the same
 | Their finalized rounds | 5, 5, 5 | 5, 5, 5 |
 
 Every run was correct. The chain took six times as long, because [an intent no longer takes capacity](pledge-taken-by-an-intent.md), so its rounds were decided in order.
-Commit 86485c2b then let a chain of this length [yield](contended-rounds.md) again. It was not part of this comparison.
+Commit 86485c2b then let a chain of this length [yield](contended-rounds.md) again. The same command, without `--contended`, later compared 0.4.0 with dec4aee5, which also has the bounded waits for priority:
+
+| Measure | 0.4.0 | dec4aee5 |
+| --- | --- | --- |
+| A chain of 96 rounds: deadline to effect, p99, ms | 297, 311, 303 | 292, 275, 328 |
+| Its finalized rounds | 48, 48, 48 | 48, 48, 48 |
+
+Every run was correct, and the ranges overlap. A chain that is short enough to be decided in order was not measured.
