@@ -12,3 +12,8 @@ If all members start together, none has caught up by then.
 **Test.** `SiteRecoveryTest.sendsNoMessageOfAnAbandonedBackupWhileTheOtherMembersStart`. The group must have more blocks than the backup: otherwise no replica joins.
 
 **Cost** (argued). A replica that starts with an empty disk sends no message before it has caught up, even if no other member has.
+
+## What a later reading found
+
+A model read the fix, and ran nothing. It relies on a site recovery raising the term above every lost host's. A second recovery from a backup that precedes the first reaches about the same term
+as the first did, so a host that was lost between them can have a higher one. The reader gave this even odds. It is open.

@@ -98,3 +98,8 @@ So a total, a zone, a participant count and the target have only the warning unt
 It also requires a notice for each effect whose condition is false without the abandoning members and the reported pledges that it names.
 
 An abandonment now sends one request to each member for each round, each later block with a loss sends one report, and each member that has the outcome answers with a receipt. The requester verifies one. A round's row keeps its inputs, at most 256 bytes for each own pledge. None of this was measured.
+
+## What a later reading found
+
+A model read the change that removed the automatic decline, and ran nothing. That decline was also what told a returning home of an effect that a report had cancelled. Without it,
+the home keeps that effect in `remaining_kw` and `required_kw`, and gives its dependents no notice. They should still get a warning, because the reporting member is unreachable. This is open.

@@ -37,3 +37,8 @@ segment to the oldest, still keeps its followers from uploading.
 **Test.** `StoreScrubTest.uploadsALostSegmentFromARestoredFollower`, which was the expected failure. It also checks that the follower has not uploaded after 9 minutes. The fix was not run on real processes.
 
 **Cost.** No further read or write in a healthy group.
+
+## What a later reading found
+
+A model read the fix, and ran nothing. After a store has refused writes for over 10 minutes, the leader publishes the newest segment first. That no longer restarts a follower's wait, which began
+at an older segment, so the followers upload the backlog too. The reading found duplicate objects and no loss. This is open.
