@@ -36,5 +36,5 @@ a learner responds. A leader that has left the key set now hands over first, and
 Avoiding that needs joint consensus, which MicroRaft and the released replicas lack.
 
 **Tests.** `ReplacementTest.keepsCommittingIfTheReplacementOfADeadMemberRestartsDuringCatchUp` fails without the fix.
-`resumesIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion` covers the last interval.
+`resumesIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion` covers the last interval, and `commitsNothingWhileAReplacementThatCrashedAtItsPromotionIsDown` is its expected failure.
 `keepsCommittingIfTheLeaderDiesWhileItReplacesAnUnreachableMember` fails with the second attempt.

@@ -11,6 +11,8 @@ import dev.troth.proto.RaftEnvelope;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,17 +43,23 @@ class ReplacementTest {
     @ValueSource(ints = {0, 20})
     void resumesIfTheReplacementRestartsBeforeItAcknowledgesItsPromotion(int outageSeconds) {
         var group = SimulatedGroup.start(1, 3);
-        TestReplica added = replaceDeadMember(group);
-        var promotionLogged = new AtomicBoolean();
-        group.getNetwork().setFrameInterceptor((_, _, frame) -> {
-            promotionLogged.compareAndSet(false, hasVoterChange(frame));
-            return List.of(frame);
-        });
-        group.waitUntil("the leader logs the promotion", promotionLogged::get);
-        added.getMachine().crash();
+        TestReplica added = crashReplacementAtPromotion(group);
         group.getSimulation().runFor(ofSeconds(outageSeconds));
         added.start();
 
+        group.waitUntilCommitting(group.getMembers());
+    }
+
+    @Test
+    @Tag("known-issue")
+    void commitsNothingWhileAReplacementThatCrashedAtItsPromotionIsDown() {
+        var group = SimulatedGroup.start(1, 3);
+        TestReplica added = crashReplacementAtPromotion(group);
+
+        // Expected failure: the two running replicas are a majority of both key sets.
+        group.assertNotCommitting();
+
+        added.start();
         group.waitUntilCommitting(group.getMembers());
     }
 
@@ -76,6 +84,18 @@ class ReplacementTest {
         group.getNetwork().heal();
 
         group.waitUntilCommitting(List.of(follower, added));
+    }
+
+    private static TestReplica crashReplacementAtPromotion(SimulatedGroup group) {
+        TestReplica added = replaceDeadMember(group);
+        var promotionLogged = new AtomicBoolean();
+        group.getNetwork().setFrameInterceptor((_, _, frame) -> {
+            promotionLogged.compareAndSet(false, hasVoterChange(frame));
+            return List.of(frame);
+        });
+        group.waitUntil("the leader logs the promotion", promotionLogged::get);
+        added.getMachine().crash();
+        return added;
     }
 
     private static TestReplica replaceDeadMember(SimulatedGroup group) {
