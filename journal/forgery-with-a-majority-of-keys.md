@@ -60,8 +60,12 @@ are not asked. A leader repeats the survey only if it gets no read height, and t
 A peer of release 0.3.0 counts as silent. By reading, a single restarted replica surveys without need if it is elected before it has executed a block of a leader that it has known: when it replaces itself as the leader,
 or when its checkpoint is the log's last block.
 
-**What remains** (by reading). The replicas are ready during the survey, so a read can return the restored state. No survey runs if the new leader kept running while it was cut off, or runs 0.4.0.
-A peer that answers after 3 s halts the group as before, after it has acknowledged writes.
+**What remains.** A peer that answers after 3 s halts the group as before, after it has acknowledged writes (`RestartSurveyTest.acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeASlowPeerAnswers`).
+No timeout fixes that: until the answer, the group has the same disks and inputs as after a power loss beside a dead peer, which it must outlast.
+
+The replicas are ready during the survey, so a read can return the restored state (`readsTheRestoredStateDuringTheSurvey`). Delaying reads was not built. Beside a silent peer it would withhold every effect from
+the agents for 3 s after each restart, and a slower peer would still find such reads.
+By reading, no survey runs if the new leader kept running while it was cut off, or runs 0.4.0.
 
 ## Old releases
 

@@ -12,9 +12,18 @@ the restarted one waits for the dead one or an operator, so there was no leader.
 in between, so a lost host that starts again still sends nothing beside a recovered member. The report to the group now has the term.
 That alone failed: the member still ignored the replica's height and told peers that it was current, so they never changed their route. It now counts that height under the same conditions.
 
-**What remains** (by reading). Release 0.4.0 does not report that it has no leader, so the replica still defers to such a member.
-A restored backup that has joined and halted keeps the group's term. If it is started again against the halt's advice, beside a leaderless member with fewer blocks, it sends its messages.
-
 **Test.** `WaitingReplicaStreamTest`. Its first forms passed without the fix: the simulated network delivered the block to the third replica when the partition ended.
 
 **Cost.** Up to 6 bytes in a report.
+
+## Beside a member of release 0.4.0
+
+**Found by** a model that read the fix. The simulation confirmed it, with the new fields removed from every report. It was not run beside a real replica of 0.4.0.
+
+**Cause.** That release reports neither its term nor that it has no leader, so the restarted replica still deferred to it.
+
+**Fix.** For a report without a term, the replica takes the term from that member's answer in the recovery handshake, and requires that it has itself heard of no leader for 4 s. Without an answer it defers.
+
+**Test.** `WaitingReplicaStreamTest.sendsCertifiedMessagesThatALeaderlessMemberOfRelease040Lacks`.
+
+**Cost** (argued). Such a member reports no block time, so beside it only the term excludes a [host that was lost between two recoveries](abandoned-backup-sends-after-joining.md#four-more-ways-to-send-abandoned-messages).

@@ -38,7 +38,15 @@ segment to the oldest, still keeps its followers from uploading.
 
 **Cost.** No further read or write in a healthy group.
 
-## What a later reading found
+## Followers uploaded after a store had refused writes
 
-A model read the fix, and ran nothing. After a store has refused writes for over 10 minutes, the leader publishes the newest segment first. That no longer restarts a follower's wait, which began
-at an older segment, so the followers upload the backlog too. The reading found duplicate objects and no loss. This is open.
+**Found by** a model that read the fix. The simulation confirmed it: after 11 minutes of refused writes, the followers uploaded the backlog without waiting for the leader. Uploads at the same time leave duplicate objects.
+
+**Cause.** The 10 minutes counted time in which the leader could not publish. A waiting follower only reads, so it did not notice.
+
+**Fix.** From the fifth minute of its wait, each pass of a follower writes the probe object to every store. A failure restarts the wait, so the leader has at least 5 minutes once the stores accept writes.
+
+**Test.** `OffloadTest.uploadsEachSegmentOnceAfterAStoreHasRefusedWritesForElevenMinutes`. The fix was not run on real processes.
+
+**Cost** (argued). Nothing in a healthy group. A follower that has waited for 5 minutes writes and reads one small object in each store every 10 s, and a failure delays its own upload by up to 10 minutes.
+A store that accepts the probe and refuses larger objects still lets the followers upload.

@@ -37,7 +37,7 @@ Only the second was tried.
 | When and how | Result |
 | --- | --- |
 | They serve a peer during the survey | Refused |
-| They start again after the recovery | They need the survivor's answer. Its term has jumped by 2^20, which marks their disks as abandoned: they wait, and refuse every declaration. The group ignores their [heights](returned-host-stops-recovered-site.md) and [key sets](abandoned-key-set-spreads.md) |
+| They start again after the recovery | They need the survivor's answer. Its term has jumped by at least 2^20, which marks their disks as abandoned: they wait, and refuse every declaration. The group ignores their [heights](returned-host-stops-recovered-site.md) and [key sets](abandoned-key-set-spreads.md) |
 | After their replacement | The group and the peers drop their connections |
 | They never stopped, and were cut off from everybody | They answer their own clients from a second history. No protocol can reach them, so the operator must turn them off |
 

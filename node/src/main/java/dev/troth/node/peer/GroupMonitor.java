@@ -1,5 +1,6 @@
 package dev.troth.node.peer;
 
+import dev.troth.core.block.ChainState;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.proto.GroupReport;
 import dev.troth.proto.GroupReportOrBuilder;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +20,8 @@ import java.util.stream.Stream;
  * election does not make receivers switch. Runs on the sending executor.
  *
  * <p>A replica that has not caught up since its start may hold blocks that a site recovery has abandoned. Its height means nothing to
- * one that has caught up, and it leaves the streams to such a replica. Neither applies if that one has no leader and no later term.
+ * one that has caught up, and it leaves the streams to such a replica. Neither applies if that one has no leader, no later term
+ * and no later block.
  */
 final class GroupMonitor {
     /** Counted in ticks, not time, so that a pause of this replica does not make the others look silent. */
@@ -31,7 +34,7 @@ final class GroupMonitor {
 
     private static final int SURVEY_EXPIRY_TICKS = 5;
 
-    private record Report(long tick, MemberStatus status, boolean isLeaderless, long term) {}
+    private record Report(long tick, MemberStatus status, boolean isLeaderless, long term, long certifiedTimeMillis) {}
 
     private final PeerContext context;
     private final Map<String, Report> lastReports = new HashMap<>();
@@ -68,7 +71,11 @@ final class GroupMonitor {
         surveyEndTick = tickCount + SURVEY_EXPIRY_TICKS;
     }
 
-    void onTick(GroupReportOrBuilder ownReport, HistoryStatus ownStatus, long initialTerm) {
+    void onTick(
+            GroupReportOrBuilder ownReport,
+            HistoryStatus ownStatus,
+            long initialTerm,
+            ToLongFunction<String> handshakeTerms) {
         tickCount++;
         historyStatus = ownStatus;
         groupHeights.addLast(getGroupHeight());
@@ -80,7 +87,7 @@ final class GroupMonitor {
                 keySet.getMembersList().stream().map(this::describeMember).toList();
         maxReportedHeight = Math.max(getGroupHeight(), ownReport.getCertifiedHeight());
         defersToMember = streamRecentReports(lastConfirmedReports)
-                .anyMatch(report -> !isBehindWithoutLeader(report, initialTerm));
+                .anyMatch(report -> !isBehindWithoutLeader(report, initialTerm, handshakeTerms));
         long heardCount =
                 memberStatuses.stream().filter(MemberStatus::getReporting).count();
         current = heardCount >= KeySets.getQuorum(keySet)
@@ -123,12 +130,22 @@ final class GroupMonitor {
 
     /**
      * Returns whether the sender of {@code report} lacks this replica's last blocks, and has no leader from which to get them. It has not
-     * abandoned them, because a site recovery raises the term.
+     * abandoned them, because a site recovery raises the term. Two recoveries from one state can reach the same term, but the
+     * blocks of the second have later times.
      */
-    private boolean isBehindWithoutLeader(Report report, long initialTerm) {
+    private boolean isBehindWithoutLeader(Report report, long initialTerm, ToLongFunction<String> handshakeTerms) {
+        ChainState state = context.getChainState();
+        if (state == null || report.status().getCertifiedHeight() >= state.getHeight()) {
+            return false;
+        }
+        // Release 0.4.0 reports neither its term nor whether it has a leader.
+        if (report.term() == 0) {
+            return context.getReception().isLeaderless()
+                    && handshakeTerms.applyAsLong(report.status().getReplicaId()) <= initialTerm;
+        }
         return report.isLeaderless()
                 && report.term() <= initialTerm
-                && report.status().getCertifiedHeight() < context.getHeight();
+                && report.certifiedTimeMillis() <= state.getTimeMillis();
     }
 
     private long getGroupHeight() {
@@ -144,7 +161,10 @@ final class GroupMonitor {
     private boolean countsIfUnconfirmed(Report report) {
         Report own = lastReports.get(context.getReplicaId());
         return historyStatus != HistoryStatus.CONFIRMED
-                || (own != null && own.isLeaderless() && report.term() >= own.term());
+                || (own != null
+                        && own.isLeaderless()
+                        && report.term() >= own.term()
+                        && report.certifiedTimeMillis() >= own.certifiedTimeMillis());
     }
 
     /** Omits this replica's own report. */
@@ -157,6 +177,7 @@ final class GroupMonitor {
 
     private void recordReport(String replicaId, GroupReportOrBuilder report) {
         MemberStatus.Builder status = MemberStatus.newBuilder()
+                .setReplicaId(replicaId)
                 .setRelease(report.getRelease())
                 .setIncomplete(report.getIncomplete())
                 .setCertifiedHeight(report.getCertifiedHeight())
@@ -167,7 +188,8 @@ final class GroupMonitor {
         if (report.hasHeapBytes()) {
             status.setHeapBytes(report.getHeapBytes());
         }
-        var received = new Report(tickCount, status.build(), report.getLeaderless(), report.getTerm());
+        var received = new Report(
+                tickCount, status.build(), report.getLeaderless(), report.getTerm(), report.getCertifiedTimeMillis());
         lastReports.put(replicaId, received);
         if (!report.getUnconfirmed()) {
             lastConfirmedReports.put(replicaId, received);

@@ -45,6 +45,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +89,7 @@ public final class PeerStreams implements Projection {
     private volatile Supplier<HistoryStatus> historyStatus = () -> HistoryStatus.CONFIRMED;
     private volatile LongSupplier initialTerm = () -> 0;
     private volatile LongSupplier currentTerm = () -> 0;
+    private volatile ToLongFunction<String> handshakeTerms = _ -> Long.MAX_VALUE;
     private int sparePeerIndex;
     private long tickCount;
 
@@ -147,8 +149,9 @@ public final class PeerStreams implements Projection {
         historyStatus = status;
     }
 
-    /** Call it before {@link #start}. Both return a Raft term on any thread, and {@code initial} the one that the disk had at the start. */
-    public void setTerms(LongSupplier initial, LongSupplier current) {
+    /** Call it before {@link #start}. Each returns a Raft term on any thread: the disk's at the start, the current one, and a member's. */
+    public void setTerms(LongSupplier initial, LongSupplier current, ToLongFunction<String> ofMember) {
+        handshakeTerms = ofMember;
         initialTerm = initial;
         currentTerm = current;
     }
@@ -428,7 +431,7 @@ public final class PeerStreams implements Projection {
             group.onSurveying();
         }
         broadcastReport(report);
-        group.onTick(report, historyStatus.get(), initialTerm.getAsLong());
+        group.onTick(report, historyStatus.get(), initialTerm.getAsLong(), handshakeTerms);
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextSpareConnection();
@@ -475,7 +478,8 @@ public final class PeerStreams implements Projection {
 
     /** Adds this replica's own state to {@code report}, and sends it. */
     private void broadcastReport(GroupReport.Builder report) {
-        report.setCertifiedHeight(context.getHeight())
+        ChainState state = context.getChainState();
+        report.setCertifiedHeight(state == null ? 0 : state.getHeight())
                 .setRelease(Release.VERSION)
                 .setHeapBytes(heapBytes)
                 .setMemoryDemandBytes(memoryDemandBytes)
@@ -484,6 +488,9 @@ public final class PeerStreams implements Projection {
                 .setUnconfirmed(historyStatus.get() != HistoryStatus.CONFIRMED)
                 .setTerm(currentTerm.getAsLong())
                 .setIncomplete(!hasCompleteCopy);
+        if (state != null && (report.getLeaderless() || report.getUnconfirmed())) {
+            report.setCertifiedTimeMillis(state.getTimeMillis());
+        }
         links.broadcast(GroupChannel.PEER_STATUS, report.build().toByteString());
     }
 

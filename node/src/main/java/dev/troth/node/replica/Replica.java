@@ -294,7 +294,7 @@ public final class Replica implements ReplicaService {
                 router,
                 stages.publish());
         peers.setHistoryStatus(readiness::getHistoryStatus);
-        peers.setTerms(log::getInitialTerm, () -> log.getStatus().term());
+        peers.setTerms(log::getInitialTerm, () -> log.getStatus().term(), log::getHandshakeTerm);
         peers.setContacts(config.peerContacts());
         peers.setReadBarrier(() -> readCertified(/* stale= */ false, history::getCertifiedHeight));
         addListener(peers);
@@ -775,11 +775,21 @@ public final class Replica implements ReplicaService {
 
         @Override
         public long readLeaderTerm(long height) {
+            Block block = findParsedBlock(height);
+            return block == null ? 0 : block.getLeaderTerm();
+        }
+
+        @Override
+        public long readTimeMillis(long height) {
+            Block block = findParsedBlock(height);
+            return block == null ? 0 : block.getTimeMillis();
+        }
+
+        private @Nullable Block findParsedBlock(long height) {
             ArchivedBlock archived = history.findBlock(height);
-            Block block = archived == null
+            return archived == null
                     ? null
                     : GroupMessages.parse(Block.parser(), config.replicaId(), archived.getBlock());
-            return block == null ? 0 : block.getLeaderTerm();
         }
 
         @Override

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -35,6 +36,9 @@ final class GroupMember {
 
     /** The requests of a catch-up that still use the short interval. */
     private static final int FAST_CATCH_UP_REQUEST_COUNT = 100;
+
+    /** About 3 days. It is too small for {@link #hasSiteRecoveryBetween}, so a wrong clock cannot mark a current disk as abandoned. */
+    private static final int MAX_AGE_TERM_COUNT = ReplicatedLog.SITE_RECOVERY_TERM_GAP / 4;
 
     private static final String ABANDONED_DISK_REASON =
             "its disk is from before a site recovery, and may have blocks that the"
@@ -59,6 +63,7 @@ final class GroupMember {
     private final DeclarationRules declarationRules;
     private final BlockComparison comparison;
     private final Map<String, Long> answeredIncarnations = new TreeMap<>();
+    private final Map<String, Long> handshakeTerms = new ConcurrentHashMap<>();
 
     /**
      * The processes to which this one passes on an operator's authorization of the first start, or null without one. It covers one
@@ -71,7 +76,7 @@ final class GroupMember {
 
     private DeclaredDisks declaredDisks = DeclaredDisks.DECLARED_DISKS_UNSPECIFIED;
 
-    private boolean hasMissedSiteRecovery;
+    private volatile boolean hasMissedSiteRecovery;
     private long catchUpRequestCount;
 
     private @Nullable RaftParticipant participant;
@@ -126,6 +131,7 @@ final class GroupMember {
         if (!probe.hasState()) {
             answerRecovery(senderId, probe);
         } else if (probe.getNonce() == incarnation && !recovery.isRecovered()) {
+            handshakeTerms.put(senderId, (long) probe.getState().getTerm());
             if (showsMissedSiteRecovery(probe.getState())) {
                 hasMissedSiteRecovery = true;
                 return;
@@ -148,6 +154,25 @@ final class GroupMember {
 
     static boolean hasSiteRecoveryBetween(long earlierTerm, long laterTerm) {
         return laterTerm - earlierTerm > ReplicatedLog.SITE_RECOVERY_TERM_GAP / 2;
+    }
+
+    /** Any thread may call this. */
+    long getHandshakeTerm(String memberId) {
+        return handshakeTerms.getOrDefault(memberId, Long.MAX_VALUE);
+    }
+
+    /** Any thread may call this. */
+    boolean hasMissedSiteRecovery() {
+        return hasMissedSiteRecovery;
+    }
+
+    /** A restored backup gets the group's term when it joins, and keeps it if its abandoned blocks then halt it. */
+    long readInitialTerm(LongUnaryOperator leaderTermReader) {
+        long term = local.store().getVote().getTerm();
+        boolean mayHaveAbandonedBlocks = certifiedHeight > 0
+                && hasSiteRecoveryBetween(0, term)
+                && hasSiteRecoveryBetween(leaderTermReader.applyAsLong(certifiedHeight), term);
+        return mayHaveAbandonedBlocks ? 0 : term;
     }
 
     /** A data directory without a term is empty, or was restored from a backup. */
@@ -259,13 +284,17 @@ final class GroupMember {
     }
 
     /** Makes all members continue from this replica's history. Requires that {@link #findSiteRefusal} allows it. */
-    void recoverSite(LongUnaryOperator leaderTermReader) {
+    void recoverSite(LongUnaryOperator leaderTermReader, LongUnaryOperator blockTimeReader) {
         long knownTerm = Math.max(
                 Math.max(recovery.getHighestTerm(), local.store().getVote().getTerm()),
                 leaderTermReader.applyAsLong(certifiedHeight));
+        // A lost earlier recovery may have started from the same term. A term for each second outranks the elections
+        // since then.
+        long ageSeconds = (environment.getWallMillis() - blockTimeReader.applyAsLong(certifiedHeight)) / 1_000;
+        long term = knownTerm + ReplicatedLog.SITE_RECOVERY_TERM_GAP + Math.clamp(ageSeconds, 0, MAX_AGE_TERM_COUNT);
         local.store()
                 .writeVote(RaftVote.newBuilder()
-                        .setTerm(Math.toIntExact(knownTerm + ReplicatedLog.SITE_RECOVERY_TERM_GAP))
+                        .setTerm(Math.toIntExact(term))
                         .setCandidateId(replicaId)
                         .build());
         KeySet keySet = mesh.getKeySet();

@@ -102,7 +102,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     certifiedHeight,
                     logListener::readArchivedBlock,
                     logListener::hasSigningKey);
-            initialTerm = started.getStatus().term();
+            initialTerm = started.readInitialTerm(logListener::readLeaderTerm);
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRounds();
@@ -212,7 +212,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     public CompletableFuture<Void> recoverSite(Map<String, BlockHeader> unarchivedHeaders, Runnable beforeEffect) {
         return applyDeclaration(started -> started.findSiteRefusal(unarchivedHeaders), started -> {
             beforeEffect.run();
-            started.recoverSite(Objects.requireNonNull(listener)::readLeaderTerm);
+            Listener archive = Objects.requireNonNull(listener);
+            started.recoverSite(archive::readLeaderTerm, archive::readTimeMillis);
         });
     }
 
@@ -269,7 +270,14 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     @Override
     public long getInitialTerm() {
-        return initialTerm;
+        GroupMember started = member;
+        return started != null && started.hasMissedSiteRecovery() ? 0 : initialTerm;
+    }
+
+    @Override
+    public long getHandshakeTerm(String memberId) {
+        GroupMember started = member;
+        return started == null ? Long.MAX_VALUE : started.getHandshakeTerm(memberId);
     }
 
     private CompletableFuture<Void> applyDeclaration(

@@ -123,8 +123,14 @@ public interface ReplicatedLog {
 
     LogStatus getStatus();
 
-    /** Returns the Raft term that the disk had at the start, or 0 if it had none or has not been read yet. Thread-safe. */
+    /**
+     * Returns the Raft term that the disk had at the start. Returns 0 if it had none, if it has not been read yet, or if that term
+     * or a member's shows a site recovery after the disk's last block.
+     */
     long getInitialTerm();
+
+    /** Returns the term in the last answer of {@code memberId} to the recovery handshake, or {@code Long.MAX_VALUE} without one. */
+    long getHandshakeTerm(String memberId);
 
     /** Called serially on the log's own executor, which the listener must not block. */
     interface Listener {
@@ -138,6 +144,11 @@ public interface ReplicatedLog {
 
         /** Returns the Raft term in which the archived block at {@code height} was proposed, or 0 if it is unreadable. */
         default long readLeaderTerm(long height) {
+            return 0;
+        }
+
+        /** Returns the time of the archived block at {@code height}, or 0 if it is unreadable. */
+        default long readTimeMillis(long height) {
             return 0;
         }
 

@@ -53,6 +53,9 @@ public final class SegmentOffloader {
     /** A follower uploads segments itself if the leader publishes none of the awaited ones for this long. */
     private static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(10);
 
+    /** From this point of the wait, each pass of a follower checks that the stores accept writes. */
+    private static final Duration WRITE_PROBE_DELAY = PUBLICATION_TIMEOUT.dividedBy(2);
+
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMinutes(10);
 
     /** The repair fetches the block after a missing segment first. */
@@ -103,6 +106,7 @@ public final class SegmentOffloader {
     private long publicationWaitHeight;
 
     private boolean passHasUnpublishedSegment;
+    private boolean passHasProbedStores;
 
     /** Set by the pass's first failure of a store. The pass then only adopts missing segments, from any store. */
     private boolean hasStoreFailed;
@@ -143,6 +147,7 @@ public final class SegmentOffloader {
                 owner.checkpointHeight().getAsLong() - 1);
         firstHeight = maxHeight - Math.floorMod(maxHeight, archive.getBlocksPerSegment()) + 1;
         passHasUnpublishedSegment = false;
+        passHasProbedStores = false;
         hasStoreFailed = false;
         selectNextSegment();
     }
@@ -285,8 +290,25 @@ public final class SegmentOffloader {
             publicationWaitStartNanos = environment.getMonotonicNanos();
             publicationWaitHeight = firstHeight;
         }
-        return owner.isLeader().getAsBoolean()
-                || environment.getMonotonicNanos() - publicationWaitStartNanos >= PUBLICATION_TIMEOUT.toNanos();
+        if (owner.isLeader().getAsBoolean()) {
+            return true;
+        }
+        long waitNanos = environment.getMonotonicNanos() - publicationWaitStartNanos;
+        if (waitNanos >= WRITE_PROBE_DELAY.toNanos() && !passHasProbedStores) {
+            probeStores();
+        }
+        return waitNanos >= PUBLICATION_TIMEOUT.toNanos();
+    }
+
+    /** The leader cannot publish while a store refuses writes, so that time does not count toward {@link #PUBLICATION_TIMEOUT}. */
+    private void probeStores() {
+        passHasProbedStores = true;
+        try {
+            settings.store().requireDistinctStores(owner.replicaId());
+        } catch (StoreException exception) {
+            publicationWaitStartNanos = null;
+            throw exception;
+        }
     }
 
     private void continueUpload(SegmentUpload upload, ByteString lastHeaderHash) throws VerificationException {

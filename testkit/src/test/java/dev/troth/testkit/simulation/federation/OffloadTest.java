@@ -12,6 +12,7 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.ledger.store.MirroredStore;
+import dev.troth.ledger.store.StoreException;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.node.runtime.OffloadSettings;
@@ -91,6 +92,27 @@ class OffloadTest extends OffloadScenario {
         secondStore.isDown = false;
 
         waitUntilOffloaded();
+    }
+
+    @Test
+    void uploadsEachSegmentOnceAfterAStoreHasRefusedWritesForElevenMinutes() {
+        secondStore.writeFault = _ -> {
+            throw new StoreException("read-only file system");
+        };
+        configureStores();
+        simulation.runFor(Duration.ofMinutes(11));
+        appendSegments(8);
+        // Each follower then has a pass before the leader's.
+        participant.findLeader().getMachine().stallThreads("history-offload"::equals, ofSeconds(15));
+
+        secondStore.writeFault = content -> content;
+
+        simulation.runFor(ofSeconds(14));
+        assertThat(secondStore.objects.keySet()).allMatch(key -> key.contains("probe"));
+        waitUntilOffloaded();
+        assertThat(secondStore.objects.keySet())
+                .filteredOn(key -> key.startsWith("org-2/0000000000000000001/"))
+                .hasSize(3);
     }
 
     @Test

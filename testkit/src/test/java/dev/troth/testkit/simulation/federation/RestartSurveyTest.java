@@ -1,10 +1,14 @@
 package dev.troth.testkit.simulation.federation;
 
+import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedStorage;
 import java.time.Duration;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The participant's replicas restart without a declaration. The home has received its blocks. */
@@ -27,18 +32,7 @@ class RestartSurveyTest extends TwoOrganizationScenario {
     @Test
     void acknowledgesNoWriteOnSnapshotsOfAllMachinesIfAReachablePeerHasALaterBlock() {
         List<SimulatedReplica> replicas = participant.getReplicas();
-        List<SimulatedStorage.Snapshot> snapshots = replicas.stream()
-                .map(replica -> replica.getMachine().getStorage().takeSnapshot())
-                .toList();
-        int sharedHeight = monitor.getHeaders(participant.getId()).size();
-        call(participant.findLeader(), submit("seen-by-the-peer"));
-        List<Runnable> restarts = cutPower(replicas);
-        for (int index = 0; index < replicas.size(); index++) {
-            replicas.get(index).getMachine().getStorage().restoreSnapshot(snapshots.get(index));
-        }
-        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
-        simulation.runFor(ofSeconds(1));
-        restarts.forEach(Runnable::run);
+        int sharedHeight = restartFromSnapshots();
         List<CompletableFuture<?>> writes = new ArrayList<>();
         List<Throwable> halts = new ArrayList<>();
 
@@ -55,6 +49,36 @@ class RestartSurveyTest extends TwoOrganizationScenario {
         assertThat(halts)
                 .hasSize(2)
                 .allSatisfy(halt -> assertThat(halt).hasStackTraceContaining("the organization lost certified blocks"));
+    }
+
+    /** Passes only while the survey ends without the peer's answer. See journal/forgery-with-a-majority-of-keys.md. */
+    @Test
+    @Tag("known-issue")
+    void acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeASlowPeerAnswers() {
+        restartFromSnapshots();
+        delayHome();
+
+        assertThat(measureFirstWrite()).isGreaterThan(ofSeconds(2));
+
+        assertRollbackHaltsAReplica();
+    }
+
+    /** Passes only while the replicas answer reads during the survey. */
+    @Test
+    @Tag("known-issue")
+    void readsTheRestoredStateDuringTheSurvey() {
+        int sharedHeight = restartFromSnapshots();
+        delayHome();
+        waitUntilReady(participant);
+        var request = GetResourceRequest.newBuilder().setName("lost").build();
+
+        assertRefused(
+                participant.findLeader(),
+                service -> service.getResource(ADMIN, request),
+                ErrorCode.ERROR_CODE_NOT_FOUND);
+
+        assertThat(monitor.getHeaders(participant.getId())).hasSize(sharedHeight);
+        assertRollbackHaltsAReplica();
     }
 
     @Test
@@ -96,6 +120,34 @@ class RestartSurveyTest extends TwoOrganizationScenario {
         restart.run();
 
         assertThat(measureFirstWrite()).isLessThan(ofMillis(500));
+    }
+
+    /** Returns the height of the snapshots. The home has received a later block, which has the resource "lost". */
+    private int restartFromSnapshots() {
+        List<SimulatedReplica> replicas = participant.getReplicas();
+        List<SimulatedStorage.Snapshot> snapshots = replicas.stream()
+                .map(replica -> replica.getMachine().getStorage().takeSnapshot())
+                .toList();
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        call(participant.findLeader(), putResource("lost"));
+        call(participant.findLeader(), submit("seen-by-the-peer"));
+        List<Runnable> restarts = cutPower(replicas);
+        for (int index = 0; index < replicas.size(); index++) {
+            replicas.get(index).getMachine().getStorage().restoreSnapshot(snapshots.get(index));
+        }
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        simulation.runFor(ofSeconds(1));
+        restarts.forEach(Runnable::run);
+        return sharedHeight;
+    }
+
+    private void delayHome() {
+        home.getMachines().forEach(machine -> machine.stallThreads(_ -> true, ofSeconds(6)));
+    }
+
+    private void assertRollbackHaltsAReplica() {
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(20)))
+                .hasStackTraceContaining("the organization lost certified blocks");
     }
 
     private static List<Runnable> cutPower(List<SimulatedReplica> replicas) {

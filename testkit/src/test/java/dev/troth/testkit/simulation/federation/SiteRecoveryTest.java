@@ -14,6 +14,7 @@ import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.history.BlockHistory;
+import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
@@ -29,6 +30,7 @@ import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Member;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Reachability;
+import dev.troth.proto.ReplicaRole;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RetireOrganizationRequest;
@@ -39,11 +41,13 @@ import dev.troth.proto.TransferTraffic;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import dev.troth.testkit.simulation.SimulatedNetwork;
 import dev.troth.testkit.simulation.SimulatedStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -694,6 +698,206 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThatThrownBy(() -> simulation.runFor(ofSeconds(20)))
                 .hasMessageContaining(restored.getFirst().getId() + " halted");
         assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsNoMessageOfAnAbandonedBackupThatStartsAgainAfterItsHalt(boolean isMemberRunning) {
+        SimulatedStorage.Snapshot backup = certifyUnseenMessage();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        simulation.runFor(ofSeconds(2));
+        SimulatedReplica holder = restored.getFirst();
+        assertThatThrownBy(() -> restoreBackup(holder, backup)).hasMessageContaining(holder.getId() + " halted");
+        restored.getLast().decommission();
+        if (!isMemberRunning) {
+            survivor.decommission();
+        }
+        simulation.runFor(ofSeconds(10));
+        long receivedHeight = getReceivedHeight();
+
+        holder.start();
+        simulation.runFor(ofSeconds(20));
+
+        assertThat(holder.getStatus().getTerm()).isGreaterThan(ReplicatedLog.SITE_RECOVERY_TERM_GAP);
+        assertThat(holder.getStatus().getCertifiedHeight()).isGreaterThan(receivedHeight);
+        assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+    }
+
+    @Test
+    void sendsNoMessageOfAHostThatWasLostBetweenTwoRecoveriesBesideALeaderlessMember() {
+        SimulatedStorage.Snapshot lostDisk = recoverTwiceFromOneState(Duration.ofHours(-1));
+        SimulatedReplica returned = restored.getFirst();
+        restored.getLast().decommission();
+        Runnable restart = returned.beginOutage(SimulatedMachine::losePower);
+        simulation.runFor(ofSeconds(10));
+        long receivedHeight = getReceivedHeight();
+
+        restoreMachine(returned, lostDisk);
+        restart.run();
+        simulation.runFor(ofSeconds(20));
+
+        assertThat(returned.getStatus().getTerm())
+                .isGreaterThanOrEqualTo(survivor.getStatus().getTerm());
+        assertThat(returned.getStatus().getCertifiedHeight())
+                .isGreaterThan(survivor.getStatus().getCertifiedHeight());
+        assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+    }
+
+    @Test
+    void sendsNoMessageOfALostHostThatHasHeardOfTheRecovery() {
+        SimulatedStorage.Snapshot lostDisk = certifyUnseenMessage();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        network.isolate(home.getMachines());
+        restored.removeLast().decommission();
+        restartGroupWithLostDisk(lostDisk);
+        simulation.runFor(ofSeconds(5));
+        assertThat(restored.getFirst().getStatus().getWaitReason()).contains("from before a site recovery");
+        long receivedHeight = getReceivedHeight();
+
+        network.heal();
+        simulation.runFor(ofSeconds(20));
+
+        assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+    }
+
+    /** Passes only while a lone replica sends its messages: it cannot tell a site recovery from an outage of the other members. */
+    @Test
+    @Tag("known-issue")
+    void sendsAnAbandonedMessageOfALostHostThatHearsNoMember() {
+        SimulatedStorage.Snapshot lostDisk = certifyUnseenMessage();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        survivor.decommission();
+        restored.getLast().decommission();
+        long receivedHeight = getReceivedHeight();
+        Runnable restart = restored.getFirst().beginOutage(SimulatedMachine::losePower);
+        restoreMachine(restored.getFirst(), lostDisk);
+
+        restart.run();
+        simulation.runFor(ofSeconds(20));
+
+        assertThat(getReceivedHeight()).isGreaterThan(receivedHeight);
+    }
+
+    @Test
+    void electsNoHostThatWasLostBetweenTwoRecoveries() {
+        SimulatedStorage.Snapshot lostDisk = recoverTwiceFromOneState(/* clockOffset= */ Duration.ZERO);
+        // With fewer blocks than the lost disk, no replica would join.
+        appendBlocks(survivor, "continued", 30);
+
+        restartGroupWithLostDisk(lostDisk);
+
+        assertThatThrownBy(() -> simulation.runFor(ofSeconds(20)))
+                .hasMessageContaining(restored.getFirst().getId() + " halted");
+        simulation.runFor(ofSeconds(10));
+        var request = GetResourceRequest.newBuilder().setName("continued-0").build();
+        assertThat(call(survivor, service -> service.getResource(ADMIN, request))
+                        .getId())
+                .isEqualTo("org-2:continued-0");
+        call(survivor, putResource("after"));
+    }
+
+    /** Passes only while the second recovery's term depends on a clock. See journal/abandoned-backup-sends-after-joining.md. */
+    @Test
+    @Tag("known-issue")
+    void electsAHostThatWasLostBetweenTwoRecoveriesIfTheSecondHadAWrongClock() {
+        restartGroupWithLostDisk(recoverTwiceFromOneState(Duration.ofHours(-1)));
+        simulation.runFor(ofSeconds(10));
+
+        assertThat(restored.getFirst().getStatus().getRole()).isEqualTo(ReplicaRole.REPLICA_ROLE_LEADER);
+        assertThat(survivor.getStatus().getReady()).isFalse();
+    }
+
+    /** Passes only while both recoveries give their cursors the same prefix. */
+    @Test
+    @Tag("known-issue")
+    void skipsAnEffectAfterACursorFromBetweenTwoRecoveries() {
+        var cursor = new AtomicReference<String>();
+        recoverTwiceFromOneState(
+                /* clockOffset= */ Duration.ZERO, () -> {
+                    issueLocalEffect(survivor, "lost");
+                    cursor.set(call(survivor, listEffects("")).getNextCursor());
+                });
+        issueLocalEffect(survivor, "new");
+
+        assertThat(call(survivor, listEffects("")).getEffectsList())
+                .extracting(Effect::getId)
+                .containsExactly("org-2:new");
+        assertThat(call(survivor, listEffects(cursor.get())).getEffectsList()).isEmpty();
+    }
+
+    private void restartGroupWithLostDisk(SimulatedStorage.Snapshot lostDisk) {
+        List<Runnable> restarts = Stream.concat(Stream.of(survivor), restored.stream())
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList();
+        restoreMachine(restored.getFirst(), lostDisk);
+        restarts.forEach(Runnable::run);
+    }
+
+    /** Returns a disk of the first recovery's history, with a message that the peer lacks. The second recovery uses an earlier backup. */
+    private SimulatedStorage.Snapshot recoverTwiceFromOneState(Duration clockOffset) {
+        return recoverTwiceFromOneState(clockOffset, () -> {
+            var _ = send(survivor, submit("unseen"));
+            appendBlocks(survivor, "abandoned", 20);
+        });
+    }
+
+    /** {@code lostWrites} runs between the recoveries. The survivor's clock has {@code clockOffset} during the second. */
+    private SimulatedStorage.Snapshot recoverTwiceFromOneState(Duration clockOffset, Runnable lostWrites) {
+        SimulatedStorage.Snapshot backup = takeSnapshot(survivor);
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        network.isolate(home.getMachines());
+        waitUntilRecovered();
+        // Each election raises the term.
+        for (int index = 0; index < 3; index++) {
+            Stream.concat(Stream.of(survivor), restored.stream())
+                    .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                    .toList()
+                    .forEach(Runnable::run);
+            waitUntilRecovered();
+        }
+        lostWrites.run();
+        simulation.runFor(ofSeconds(3));
+        SimulatedStorage.Snapshot lostDisk = takeSnapshot(restored.getFirst());
+
+        restored.forEach(SimulatedReplica::decommission);
+        restored.clear();
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        survivor.getMachine().getStorage().restoreHostDirectory(backup);
+        restoreBackup(survivor, backup);
+        network.heal();
+        survivor.getMachine().setClockOffset(clockOffset);
+        restorePair();
+        DeclareDiskIntactRequest.Builder request =
+                createRequest().setRecoverSite(true).setAcceptDataLoss(true);
+        await(declare(survivor, request.setSignedAtMillis(request.getSignedAtMillis() + clockOffset.toMillis())));
+        survivor.getMachine().setClockOffset(Duration.ZERO);
+        waitUntilRecovered();
+        simulation.runFor(ofSeconds(2));
+        return lostDisk;
+    }
+
+    /** Returns a disk of the pair, with a message that the peer lacks and more blocks than a recovery adds. */
+    private SimulatedStorage.Snapshot certifyUnseenMessage() {
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        network.isolate(listMachines(pair));
+        call(pair.getFirst(), putResource("unseen"));
+        var _ = send(pair.getFirst(), submit("unseen"));
+        appendBlocks(pair.getFirst(), "abandoned", 20);
+        simulation.runFor(ofSeconds(10));
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        return takeSnapshot(pair.getFirst());
     }
 
     @Test

@@ -3,6 +3,10 @@ package dev.troth.testkit.simulation.federation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.troth.ledger.Protobufs;
+import dev.troth.node.group.GroupChannel;
+import dev.troth.proto.GroupReport;
 import dev.troth.proto.ReplicaRole;
 import dev.troth.testkit.simulation.SimulatedMachine;
 import java.util.List;
@@ -13,6 +17,36 @@ import org.junit.jupiter.api.Test;
 class WaitingReplicaStreamTest extends TwoOrganizationScenario {
     @Test
     void sendsCertifiedMessagesThatTheLeaderlessMemberLacks() {
+        assertRestartedReplicaSendsMessages();
+    }
+
+    @Test
+    void sendsCertifiedMessagesThatALeaderlessMemberOfRelease040Lacks() {
+        simulation
+                .getNetwork()
+                .setFrameInterceptor((sender, receiver, frame) -> List.of(
+                        sender.getOrganizationId().equals(receiver.getOrganizationId())
+                                ? convertReportToRelease040(frame)
+                                : frame));
+
+        assertRestartedReplicaSendsMessages();
+    }
+
+    /** Removes the fields that release 0.4.0 neither sends nor reads. */
+    private static ByteString convertReportToRelease040(ByteString frame) {
+        if (frame.byteAt(0) != GroupChannel.PEER_STATUS.getCode()) {
+            return frame;
+        }
+        GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), frame.substring(1), "report").toBuilder()
+                .clearLeaderless()
+                .clearUnconfirmed()
+                .clearTerm()
+                .clearCertifiedTimeMillis()
+                .build();
+        return frame.substring(0, 1).concat(report.toByteString());
+    }
+
+    private void assertRestartedReplicaSendsMessages() {
         SimulatedReplica leader = home.findLeader();
         List<SimulatedReplica> followers = home.getReplicas().stream()
                 .filter(replica -> !replica.equals(leader))
