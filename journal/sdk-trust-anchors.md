@@ -81,9 +81,29 @@ A restart used to end that. Now the directory must be deleted too, and the error
 
 **What remains, and why no fix exists.** Take a client that has stored no later epoch and reaches no current member. In one run nobody was removed, and the other members are down. In the other, a majority of its epoch was removed and attests anyway.
 It has the same files and receives the same bytes, and in the first run it must send its token. `TrustTest.sendsItsTokenToARemovedReplicaWithAMajorityOfAnOldEpoch` is that case.
-The argument does not cover such a client if a current member is reachable: it accepts the first majority, and does not wait for its other URLs. Waiting would delay every command beside a dead replica, and was not tried.
+The argument does not cover such a client [if one of its URLs is a current member](#a-new-client-believed-the-first-majority).
 
 **Tests.** `TrustTest.remembersARemovalInItsNextProcess`, `namesItsStoredHistoryIfTheOrganizationHasLostThatEpoch`, `replacesADamagedStoredEpoch` and `worksWithoutAWritableStateDirectory`, and their counterparts in `test_membership.py`.
+
+## A new client believed the first majority
+
+**Found by** a model that reviewed the open bugs. If a client's first URL was a removed replica with a majority of its old epoch, that replica got the token, although another URL would have shown the removal.
+
+**Fix.** After the first majority of its first check, each SDK asks its other URLs together, and waits until they have answered or 300 ms have passed. A later epoch then needs its own majority.
+
+| Decision | Reason |
+| --- | --- |
+| Also with a stored key set | That one can have ended too |
+| Only the first check | A renewal would otherwise open connections to every replica every 15 to 30 s, for each client of a fleet |
+| Only the client's own URLs | It may have no route to the URLs of a key set, and would wait in every process |
+| 300 ms | It covers a new connection and a request at a round trip of about 70 ms |
+
+**Cost** (argued). A client with several URLs makes one more TLS handshake with each, and its first call waits for the slowest. A refused connection costs nothing. A paused or unreachable replica costs 300 ms,
+and Java's first failover from it about twice that, because its probe's latency includes the wait. A lost host that runs at one of the URLs can now give a client an abandoned epoch from any position in the list.
+
+**What remains.** A current member that answers later, or is not among the URLs, does not help. Nor does it help a running client whose replica's majority is removed between two checks. `troth cluster` still accepts the first majority.
+
+**Tests.** `TrustTest.prefersTheLaterKeySetOfAnotherUrlToAMajorityOfAnOldEpoch` and `waitsForASilentUrlOnlyUntilATimeoutAndOnlyInTheFirstCheck`, and their counterparts in `test_membership.py`.
 
 ## `troth cluster` made no check
 

@@ -6,6 +6,7 @@ import json
 import os
 import ssl
 import tempfile
+import threading
 import unittest
 from collections.abc import Callable
 from pathlib import Path
@@ -119,6 +120,29 @@ class MembershipTest(unittest.TestCase):
                 self.reset_state_home()
                 self.create_client(0, 1).get_resource("battery")
                 self.assertEqual(set(self.token_receivers), {1})
+
+    def test_prefers_later_key_set_of_another_url_to_majority_of_old_epoch(self) -> None:
+        self.handlers[0] = serve_proof(0, 0, 1)
+        self.enterContext(mock.patch("troth._membership._OTHER_ADDRESSES_TIMEOUT_SECONDS", 3600))
+        self.create_client(0, 2, 3).get_resource("battery")
+        self.assertEqual(self.token_receivers, [2])
+
+    def test_stops_waiting_for_silent_url_and_asks_it_only_in_first_check(self) -> None:
+        requested, released = threading.Semaphore(0), threading.Event()
+        self.addCleanup(released.set)
+
+        def await_release(*_: object) -> None:
+            requested.release()
+            released.wait()
+
+        self.handlers[2] = await_release
+        client = self.create_client(1, 2)
+        client.get_resource("battery")
+        self.assertTrue(requested.acquire(timeout=60))
+        self.advance_time(30)
+        client.get_resource("battery")
+        self.assertFalse(requested.acquire(blocking=False))
+        self.assertEqual(self.token_receivers, [1, 1])
 
     def test_sends_no_token_while_only_minority_answers(self) -> None:
         self.handlers = [serve_proof(0, 0), *[mock.Mock(side_effect=ConnectionRefusedError)] * 3]

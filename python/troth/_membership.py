@@ -9,8 +9,8 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
-from typing import Any, cast
+from contextlib import closing, suppress
+from typing import Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
 from ._ed25519 import is_valid_signature
@@ -22,11 +22,21 @@ from .federation import Federation, KeyHistory
 _VALIDITY_SECONDS = 30.0
 # A replica waits this long, plus a round trip, for the other members' attestations.
 _SERVER_WAIT_SECONDS = 0.5
+# After the first majority, a new client waits this long for its other URLs.
+_OTHER_ADDRESSES_TIMEOUT_SECONDS = 0.3
+_PROOF_ERRORS = (OSError, http.client.HTTPException, ValueError, RecursionError, VerificationError)
 _MAX_RESPONSE_BYTES = 16 << 20
 # Every release that can execute this rules version serves membership proofs.
 _FIRST_RULES_VERSION_WITH_PROOFS = 4
 
 ConnectionFactory = Callable[[str, float], http.client.HTTPSConnection]
+
+
+class _Answer(NamedTuple):
+    replica_id: str | None
+    known_epoch: int
+    status: int
+    body: bytes
 
 
 class MembershipGuard:
@@ -75,14 +85,20 @@ class MembershipGuard:
         tally = _AttestationTally(self._history)
         descriptions: dict[str, str] = {}
         candidates = [first_address]
+        asks_other_addresses = self._valid_until == -math.inf
         while candidates and (remaining := deadline - time.monotonic()) > 0:
             address = min(candidates, key=lambda candidate: self._failure_times.get(candidate, -math.inf))
+            known_epoch = self._history.key_set.epoch
             try:
-                descriptions[address] = self._request_proof(address, tally, remaining)
-            except (OSError, http.client.HTTPException, ValueError, RecursionError, VerificationError) as error:
+                answer = self._request_proof(address, tally.nonce, known_epoch, remaining)
+                descriptions[address] = self._count_answer(answer, tally)
+            except _PROOF_ERRORS as error:
                 descriptions[address] = repr(error)
                 self._failure_times[address] = time.monotonic()
-            if tally.count_members() > len(self._history.key_set.member_ids) // 2:
+            if tally.has_majority() and asks_other_addresses:
+                asks_other_addresses = False
+                self._ask_other_addresses(tally, descriptions, deadline)
+            if tally.has_majority():
                 self._valid_until = start_time + _VALIDITY_SECONDS
                 return None
             known = [*self._addresses, *(urlsplit(url).netloc for url in self._history.key_set.urls)]
@@ -95,26 +111,54 @@ class MembershipGuard:
             + (advice if key_set.epoch > 0 and tally.has_uncounted_attestation() else "")
         )
 
-    def _request_proof(self, address: str, tally: "_AttestationTally", timeout: float) -> str:
-        """Adds the answer of `address` to `tally`, and returns its description."""
+    def _ask_other_addresses(self, tally: "_AttestationTally", descriptions: dict[str, str], deadline: float) -> None:
+        """Asks the addresses without a description together. One may know that the attested key set has ended."""
+        timeout = max(0.001, min(_OTHER_ADDRESSES_TIMEOUT_SECONDS, deadline - time.monotonic()))
+        end_time = time.monotonic() + timeout
+        known_epoch = self._history.key_set.epoch
+        answers: dict[str, _Answer] = {}
+
+        def store_answer(address: str) -> None:
+            with suppress(*_PROOF_ERRORS):
+                answers[address] = self._request_proof(address, tally.nonce, known_epoch, timeout)
+
+        threads = []
+        for address in set(self._addresses) - descriptions.keys():
+            thread = threading.Thread(target=store_answer, args=(address,), daemon=True)
+            # Python 3.12 starts no thread during interpreter shutdown.
+            with suppress(RuntimeError):
+                thread.start()
+                threads.append(thread)
+        for thread in threads:
+            thread.join(max(0, end_time - time.monotonic()))
+        for address, answer in answers.copy().items():
+            with suppress(*_PROOF_ERRORS):
+                descriptions[address] = self._count_answer(answer, tally)
+
+    def _request_proof(self, address: str, nonce: str, known_epoch: int, timeout: float) -> _Answer:
+        """Changes no state, so it needs no lock."""
         with closing(self._create_connection(address, timeout)) as connection:
             connection.connect()
             replica_id = _read_replica_id(connection.sock, self._history.organization_id)
             connect_timeout = cast(float, connection.sock.gettimeout())
             connection.sock.settimeout(min(timeout, connect_timeout + _SERVER_WAIT_SECONDS))
-            connection.request("GET", f"/v1/membership?nonce={tally.nonce}&known_epoch={self._history.key_set.epoch}")
+            connection.request("GET", f"/v1/membership?nonce={nonce}&known_epoch={known_epoch}")
             response = connection.getresponse()
-            body = response.read(_MAX_RESPONSE_BYTES)
-        if response.status == 404:
-            tally.add_earlier_release(replica_id)
+            return _Answer(replica_id, known_epoch, response.status, response.read(_MAX_RESPONSE_BYTES))
+
+    def _count_answer(self, answer: _Answer, tally: "_AttestationTally") -> str:
+        """Adds `answer` to `tally` and to the key history, and returns its description."""
+        if answer.status == 404:
+            tally.add_earlier_release(answer.replica_id)
             return "its release serves no membership proof"
-        require(response.status == 200, f"HTTP {response.status}")
-        proof = json.loads(body)
+        require(answer.status == 200, f"HTTP {answer.status}")
+        proof = json.loads(answer.body)
         require(isinstance(proof, dict), "the response is not a JSON object")
         attestations = get_objects(proof, "attestations")
         # They come first, because beside an epoch end that does not verify they show that a stored epoch may be lost.
         tally.add_attestations(attestations)
-        for epoch_end in get_objects(proof, "key_history"):
+        # Another answer may have extended the history since the request.
+        for epoch_end in get_objects(proof, "key_history")[self._history.key_set.epoch - answer.known_epoch :]:
             self._store.append_epoch_end(epoch_end)
         return f"attestation_count={len(attestations)}"
 
@@ -143,6 +187,9 @@ class _AttestationTally:
     def count_members(self) -> int:
         member_ids = self._history.key_set.member_ids
         return len(self._find_signer_ids() | self._earlier_release_ids.intersection(member_ids))
+
+    def has_majority(self) -> bool:
+        return self.count_members() > len(self._history.key_set.member_ids) // 2
 
     def has_uncounted_attestation(self) -> bool:
         return len(self._attestations) > len(self._find_signer_ids())

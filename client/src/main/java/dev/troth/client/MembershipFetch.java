@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class MembershipFetch {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
+    /** From the first majority. Another URL may know that the attested key set has ended. */
+    private static final Duration OTHER_URLS_TIMEOUT = Duration.ofMillis(300);
+
     record Context(
             Federation federation,
             String organizationId,
@@ -70,8 +73,12 @@ final class MembershipFetch {
     private final AttestationTally tally;
     private final Set<String> pendingUrls = new TreeSet<>();
     private final Map<String, String> descriptionsByUrl = new TreeMap<>();
+    private boolean awaitsAllUrls;
+    private boolean hadMajority;
 
-    MembershipFetch(Context context, KeyHistory history) {
+    /** With {@code awaitsAllUrls}, it asks the client's other URLs after a majority too, for up to {@link #OTHER_URLS_TIMEOUT}. */
+    MembershipFetch(Context context, KeyHistory history, boolean awaitsAllUrls) {
+        this.awaitsAllUrls = awaitsAllUrls;
         this.context = context;
         String nonce = UUID.randomUUID().toString();
         var challenge = new MembershipChallenge(context.federation().getId(), context.organizationId(), nonce);
@@ -118,25 +125,43 @@ final class MembershipFetch {
     private void askOtherReplicas() {
         List<String> urls;
         boolean hasEnded;
+        boolean startsTimeout;
         synchronized (this) {
-            urls = Stream.concat(
-                            context.urls().stream().map(URI::toString),
-                            tally.getHistory().getLatestKeySet().getMembersList().stream()
-                                    .map(Member::getUrl))
+            boolean hasMajority = tally.hasMajority();
+            List<String> ownUrls = context.urls().stream().map(URI::toString).toList();
+            Stream<String> memberUrls = hasMajority
+                    ? Stream.empty()
+                    : tally.getHistory().getLatestKeySet().getMembersList().stream()
+                            .map(Member::getUrl);
+            urls = Stream.concat(ownUrls.stream(), memberUrls)
                     .filter(ReplicaChannel::isValidUrl)
                     .filter(this::markPending)
                     .toList();
-            hasEnded = tally.hasMajority() || pendingUrls.isEmpty();
+            hasEnded = hasMajority
+                    ? !awaitsAllUrls || ownUrls.stream().noneMatch(pendingUrls::contains)
+                    : pendingUrls.isEmpty();
+            startsTimeout = hasMajority && !hadMajority;
+            hadMajority |= hasMajority;
         }
         if (hasEnded) {
             finish();
             return;
+        }
+        if (startsTimeout) {
+            context.factory().getScheduler().runLater(this::stopAwaitingAllUrls, OTHER_URLS_TIMEOUT);
         }
         for (String url : urls) {
             ReplicaChannel channel = context.factory().createChannel(URI.create(url), ReplicaChannel.Guard.NONE);
             sendRequest(channel);
             var unused = result.thenRun(channel::close);
         }
+    }
+
+    private void stopAwaitingAllUrls() {
+        synchronized (this) {
+            awaitsAllUrls = false;
+        }
+        askOtherReplicas();
     }
 
     private void sendRequest(ReplicaChannel channel) {

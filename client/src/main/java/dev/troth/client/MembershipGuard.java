@@ -119,7 +119,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
             if (lastResult != null && (openFetch != null || nowNanos - lastEndNanos < RETRY_INTERVAL.toNanos())) {
                 return lastResult;
             }
-            openFetch = fetch = new MembershipFetch(context, history);
+            openFetch = fetch = new MembershipFetch(context, history, /* awaitsAllUrls= */ confirmation == null);
             lastResult = result = fetch.getResult().thenApply(fetched -> storeResult(fetched, nowNanos));
             if (closed) {
                 fetch.finish();

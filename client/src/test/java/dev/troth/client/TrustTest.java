@@ -324,7 +324,29 @@ class TrustTest {
         }
     }
 
-    /** It passes only while its fault exists: no client with this state directory has seen epoch 1. See journal/sdk-trust-anchors.md. */
+    @Test
+    void prefersTheLaterKeySetOfAnotherUrlToAMajorityOfAnOldEpoch() {
+        serveProof(0, 0, 0, 1);
+        clock.suspendsShortTimeouts = true;
+        try (var client = newBuilder(0, 2, 3).build()) {
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+        }
+        assertThat(removed.receivedAuthorizations).isEmpty();
+    }
+
+    @Test
+    void waitsForASilentUrlOnlyUntilATimeoutAndOnlyInTheFirstCheck() {
+        replicas.get(2).paused = true;
+        try (var client = newBuilder(1, 2, 3).build()) {
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+            clock.suspendsShortTimeouts = true;
+            clock.advanceTime(MembershipGuard.VALIDITY);
+
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+        }
+    }
+
+    /** It passes only while its fault exists: this state directory lacks epoch 1, and no URL that has it answers. See journal/sdk-trust-anchors.md. */
     @Test
     @Tag("known-issue")
     void sendsItsTokenToARemovedReplicaWithAMajorityOfAnOldEpoch() {
@@ -444,6 +466,9 @@ class TrustTest {
         private final Semaphore retries = new Semaphore(0);
         private long nowNanos;
 
+        /** Keeps a membership check from hedging, and from ending its wait for the other URLs. */
+        volatile boolean suspendsShortTimeouts;
+
         @Override
         public synchronized long getNanos() {
             return nowNanos;
@@ -466,7 +491,9 @@ class TrustTest {
                 // Only a first backoff is shorter than the pool's check interval.
                 retries.release();
             }
-            return delay.toSeconds() < 1 ? SYSTEM.scheduleTask(task, delay) : new CompletableFuture<>();
+            return delay.toMillis() < (suspendsShortTimeouts ? 150 : 1_000)
+                    ? SYSTEM.scheduleTask(task, delay)
+                    : new CompletableFuture<>();
         }
     }
 }
