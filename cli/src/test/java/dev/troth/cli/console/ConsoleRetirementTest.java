@@ -34,5 +34,15 @@ class ConsoleRetirementTest extends ConsoleScenario {
         browser.waitForText("main", "No news from the home, org-01 (retired).");
         browser.setFragment("#/resources/plant");
         browser.waitForText("main", "40 MW Consumed Not issued: deferred, abandoned");
+
+        // This is the API's view after a third member has forwarded the outcome.
+        browser.editResponses("""
+                for (const round of [json, ...(json.rounds ?? [])].filter(({ id }) => id === args[0])) {
+                  Object.assign(round, { status: 'FINALIZED', committed_kw: 90000, abandoned_by: ['org-02'] });
+                }""", roundId);
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("#committed", "Remaining Unknown Of 90 MW committed");
+        browser.setFragment("#/decided");
+        browser.waitForText("main tbody", "Finalized, with losses");
     }
 }

@@ -13,6 +13,7 @@ import {
   sumPledgedKw,
 } from './pledge-state.js';
 import { annotateReasonCycles } from './reason-cycles.js';
+import { hasOwnAbandonedPledge } from './round-state.js';
 
 const FILTERS = {
   All: () => true,
@@ -46,7 +47,7 @@ export class PledgeIndex {
       const matches = pledges.filter((pledge) => isCommitted(pledge) && findEffectState(pledge) === state);
       return matches.length > 0 ? { ...state, count: matches.length, kw: sumCommittedKw(matches) } : [];
     });
-    this.hasLostPledge = pledges.some(isLost);
+    this.hasLostPledge = pledges.some(isLost) || hasOwnAbandonedPledge(round);
     this.hasSharedPledge = pledges.some((pledge) => pledge.escrow === 'SHARED' && pledge.status === 'ACCEPTED');
     /** The API does not give a pledge's product, but `pledged_kw` covers only the round's. */
     this.otherProductKw = this.isComplete && matchesTotals ? sumPledgedKw(pledges) - round.pledged_kw : 0;

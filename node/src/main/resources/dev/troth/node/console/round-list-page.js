@@ -7,6 +7,7 @@ import {
   describeRound,
   findRemainingKw,
   getRemainingMillis,
+  hasOwnAbandonedPledge,
   isCurrent,
   isDecidedLate,
   isHome,
@@ -70,7 +71,7 @@ export class RoundListPage {
     if (rounds.some((round) => round.status === 'FINALIZED' && !isCurrent(this.#session, round))) {
       await this.#feed.readNewEntries();
     }
-    rounds.forEach((round) => (round.hasOwnLoss = this.#feed.hasLostEffect(round.id)));
+    rounds.forEach((round) => (round.hasOwnLoss = this.#feed.hasLostEffect(round.id) || hasOwnAbandonedPledge(round)));
   }
 
   #listColumns() {

@@ -48,6 +48,11 @@ export function mayOmitLoss(session, round) {
   return round.remaining_kw === undefined || !isCurrent(session, round);
 }
 
+/** Returns whether a forwarded outcome may count pledges of the reporting organization, which get no effect. */
+export function hasOwnAbandonedPledge(round) {
+  return round.status === 'FINALIZED' && round.pledge_count > 0 && (round.abandoned_by ?? []).includes(round.pledged_by);
+}
+
 export function hasStoodDown(session, round) {
   return session.getClockMillis(getOrganizationId(round.id)) >= Date.parse(round.stand_down?.at);
 }
