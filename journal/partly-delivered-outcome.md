@@ -79,7 +79,7 @@ The argument was that a false notice is better than a half-executed round. It br
 | The round had version 4 | An owner with one committed pledge has no inputs, so any loss made its zone and participant leaves false |
 
 A new field of `Notice` and a rule for version 4 repaired the last two. The history checker and the promise check saw none of the four: they had been loosened to accept any loss that its owner also declined.
-All amounts, that field, the decline and both exceptions are now removed. The checker again requires that each loss follows from the home's data, and counts a reported pledge only if its owner's log shows it as lost.
+All amounts, that field, that decline and both exceptions are now removed. The checker again requires that each loss follows from the home's data, and counts a reported pledge only if its owner's log shows it as lost.
 
 ### Why a total only warns
 
@@ -99,7 +99,41 @@ It also requires a notice for each effect whose condition is false without the a
 
 An abandonment now sends one request to each member for each round, each later block with a loss sends one report, and each member that has the outcome answers with a receipt. The requester verifies one. A round's row keeps its inputs, at most 256 bytes for each own pledge. None of this was measured.
 
-## What a later reading found
+## A returning home counted a cancelled effect
 
-A model read the change that removed the automatic decline, and ran nothing. That decline was also what told a returning home of an effect that a report had cancelled. Without it,
-the home keeps that effect in `remaining_kw` and `required_kw`, and gives its dependents no notice. They should still get a warning, because the reporting member is unreachable. This is open.
+A model read the change that removed the automatic decline. That decline was also what told a home of an effect that a report had cancelled.
+`tellsTheHomeOfAnEffectThatAReportCancelledAfterItsSenderRetiredTheHome` reproduced it, also with a home that is never cut off: north retires the home and then declines.
+Only east hears of it, and cancels its dependents. The home kept them in `remaining_kw`, and a total that needed them got no notice.
+
+A report now says whether its sender has retired the home. After such a report, the owner declines each pledge that has lost its condition and has a reported leaf, and the home derives the rest.
+Unlike the removed decline, it follows only a proven loss, so it cancels nothing more. Its cost is a second notice, `DECLINED`, whose reason names the cause. The promise check accepts exactly that reason, behind a `CONDITION_LOST`.
+
+The home still counts north's own acknowledged effect, as it does for any retired owner, and warns. A reporter that has not retired the home sends it the decline itself; if that link is down, or the home has retired
+the reporter, the others have the warning of any unreachable owner. That is argued, and not tested.
+
+## Retired keys could forge a forwarded outcome
+
+A model that reviewed security read that west verified a receipt only against the key history inside it. A member with a majority of the home's retired keys could so make west report any outcome,
+although the home's own stream rejects those keys. `rejectsAnOutcomeThatRetiredKeysForgedAndAcceptsALaterEpoch` showed `ABORTED` for a finalized round.
+
+Comparing the histories is not enough, because a forger can choose a height within the old epoch. But the home sends an outcome to its whole audience, so an epoch whose end west has executed without one has none.
+West now stores the home's epoch when it retires it, one number in the stream's row. It rejects a receipt of an earlier epoch, and one whose key history differs from the stream's.
+
+The latest known epoch cannot be the bound: west still verifies the home's stream after the retirement, and may discard the true outcome and then see a rotation. So keys that west saw retired only after that still verify.
+One honest receipt is rejected, which leaves the round `ABANDONED`: if the home postponed the outcome to a member without pledges past a rotation, or rotated in the block in which it both decided and retired the member. Neither was run.
+
+## What a forwarded receipt discloses
+
+The same model noted that west sees east's dispositions by number, with reasons and partial amounts, and without names or terms. No promise keeps those from another member of the audience, and the protocol's page states it.
+A receipt cannot be redacted. An agent gets `receipt_withheld` if it has any reason, `taken_by` or partial amount, by the same comparison as for another agent's pledges. That was read, and not run.
+
+## The console after a forwarded outcome
+
+A model that tested the console saw "No loss reported" at west, beside its abandoned pledge: only a committed pledge counted as lost. The round's page and the list now show the remainder as unknown (`ConsoleRetirementTest`).
+The command prints "WARNING: abandoned by west", and the audit lists the pledges as `ABANDONED` and states no remainder, so neither had the mistake.
+
+## What stays open
+
+- A receipt is part of one message and one block, so one above 4 MiB would need to be split and reassembled in the state: `forwardsNoReceiptAboveFourMebibytes`.
+- East never gets the condition of a home's pledge. If that pledge needs west in one run and north in another, east has the same names in both, and a notice is wrong in the second.
+- In a round with standby, an alternative that was false at the decision can be a standby pledge that a home which east cannot reach still calls. Only its owner knows that no such pledge exists, and no message asks it.

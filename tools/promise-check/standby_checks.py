@@ -272,6 +272,12 @@ def check_acknowledgement_deadlines(history: DispatchHistory) -> Iterator[str]:
                 ):
                     yield f"{pledge_id} has cause=UNACKNOWLEDGED at {time:.3f}, although its deadline was not missed"
                 is_requested = any(each["status"] in (200, *UNKNOWN_RESULT_STATUSES) for each in agent.declines)
+                # A home cannot derive this loss, so the owner declines the effect directly behind its CONDITION_LOST.
+                is_requested |= (
+                    notice.get("decline_reason", "").endswith("as reported by a member that has retired the home")
+                    and agent.get_notice_time("CONDITION_LOST") <= time
+                    and bool(history.get_entries("retire_organization"))
+                )
                 if "cause" not in notice and not is_requested and agent.effect_time < log.end - CLOCK_TOLERANCE_SECONDS:
                     yield f"{pledge_id} is DECLINED without a request"
                 if any(each["status"] == 200 and each["sent_at"] > time for each in agent.acknowledgements):

@@ -74,13 +74,7 @@ public final class BlockExecutor {
                 .map(SliceVerdict.Accepted::delivery)
                 .toList();
         return new PreparedBlock(
-                verified,
-                machine.prepare(
-                        height,
-                        verified.block(),
-                        deliveries,
-                        verified.inboxState().getFederation(),
-                        storedHeight));
+                verified, machine.prepare(height, verified.block(), deliveries, verified.inboxState(), storedHeight));
     }
 
     public ExecutedBlock execute(PreparedBlock block) {

@@ -29,12 +29,11 @@ public final class PreparationPrefetcher {
         for (ByteString blockBytes : blocks) {
             VerifiedBlock verified = verifier.verify(++lastHeight, blockBytes);
             keys.addAll(InputKeys.listKeys(
-                    verified.inboxState().getOrganizationId(),
                     verified.block(),
                     verified.listAcceptedSlices().stream()
                             .map(SliceVerdict.Accepted::delivery)
                             .toList(),
-                    verified.inboxState().getFederation()));
+                    verified.inboxState()));
         }
         store.prefetchRows(keys);
     }

@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.actor.EventLog;
@@ -7,9 +8,11 @@ import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.rules.Feature;
+import dev.troth.proto.EffectResponded;
 import dev.troth.proto.LossReport;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.PeerLosses;
 import dev.troth.proto.PledgeNumbers;
 import dev.troth.proto.ResourceLoss;
 import dev.troth.proto.StreamMessage;
@@ -29,6 +32,11 @@ import java.util.function.Supplier;
 public final class LossReports {
     /** Bounds the names in one report to about 600 kB. */
     private static final int MAX_NAMED_PLEDGE_COUNT = 4_096;
+
+    private static final EffectResponded REPORTED_LOSS_DECLINE = EffectResponded.newBuilder()
+            .setResponse(EFFECT_RESPONSE_DECLINED)
+            .setReason("its condition is lost, as reported by a member that has retired the home")
+            .build();
 
     private final EventLog log;
     private final Streams streams;
@@ -111,7 +119,7 @@ public final class LossReports {
         if (lost.isEmpty()) {
             return;
         }
-        LossReport.Builder report = LossReport.newBuilder();
+        LossReport.Builder report = LossReport.newBuilder().setHomeRetired(streams.isRetired(round.getHomeId()));
         lost.forEach(pledge -> report.addPledgeNames(pledge.getName()));
         lost.stream()
                 .map(resources::getOwner)
@@ -127,6 +135,28 @@ public final class LossReports {
                                         lost.stream().map(OwnPledge::getIndex).toList()))
                         .build());
         sendReport(round, peerIds, report);
+        declineUnknownLosses(round, lost);
+    }
+
+    /**
+     * Tells the home of the losses that it cannot derive, because their cause is at a member that has retired it. Only the
+     * pledges with a reported leaf are declined: the home derives their dependents.
+     */
+    private void declineUnknownLosses(Participation round, List<OwnPledge> lost) {
+        PeerLosses losses = round.getPeerLosses();
+        if (!losses.getUnknownToHome() || streams.isRetired(round.getHomeId())) {
+            return;
+        }
+        BitSet dependentIndexes = new BitSet();
+        losses.getFalseLeavesList().forEach(leaves -> dependentIndexes.set(leaves.getNumber()));
+        Effects effects = new Effects(round, round.getRemainingKw());
+        BlockContext block = new BlockContext(log.getTimeMillis(), log.getRules());
+        for (OwnPledge pledge : lost) {
+            if (pledge.isDeclinable() && dependentIndexes.get(pledge.getIndex())) {
+                effects.addResponse(pledge, REPORTED_LOSS_DECLINE, block);
+            }
+        }
+        recorder.recordChanges(round, effects.getChanges());
     }
 
     private void sendReport(Participation round, List<String> peerIds, LossReport.Builder report) {

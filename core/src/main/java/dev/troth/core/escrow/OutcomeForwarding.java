@@ -14,9 +14,11 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.UnforwardedOutcome;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.Receipts;
 import dev.troth.ledger.stream.VerifiedMessage;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
 import dev.troth.proto.ForwardOutcome;
 import dev.troth.proto.ForwardedOutcome;
@@ -100,7 +102,7 @@ public final class OutcomeForwarding {
         }
         if (!command.getReceipt().isEmpty()) {
             try {
-                verifyOutcome(round, command.getReceipt(), federation);
+                verifyOutcome(round, parseReceipt(command.getReceipt()), federation);
             } catch (InvalidMessageException e) {
                 return Refusals.refuse(ERROR_CODE_INVALID_ARGUMENT, e.getReason());
             }
@@ -118,7 +120,7 @@ public final class OutcomeForwarding {
     }
 
     /** Takes the first valid answer. The others cost no verification. */
-    public void handleOutcome(InboundMessage inbound, Federation federation) throws InvalidMessageException {
+    public void handleOutcome(InboundMessage inbound, InboxState inbox) throws InvalidMessageException {
         Participation round = participations.getTable().find(inbound.roundId());
         if (round == null || !round.isAbandoned()) {
             throw new InvalidMessageException("the outcome of round " + inbound.roundId() + " was not requested");
@@ -127,8 +129,9 @@ public final class OutcomeForwarding {
         if (round.hasLearnedOutcome()) {
             return;
         }
-        OutcomeSummary summary =
-                verifyOutcome(round, inbound.message().getForwardedOutcome().getReceipt(), federation);
+        Receipt receipt = parseReceipt(inbound.message().getForwardedOutcome().getReceipt());
+        OutcomeSummary summary = verifyOutcome(round, receipt, inbox.getFederation());
+        checkKeyHistory(round.getHomeId(), receipt.getBatch().getKeyHistoryList(), inbox);
         Resolutions.checkSummary(summary);
         if (summary.getUnknownFields().getSerializedSize() > 0) {
             throw new InvalidMessageException("the summary in receipt has an unknown field");
@@ -147,12 +150,43 @@ public final class OutcomeForwarding {
                 streams, log.getRules(), Feature.OUTCOME_FORWARDING, round, peerIds, message);
     }
 
+    /**
+     * Rejects a receipt that the home's retired keys could have forged. The home sends an outcome to its whole audience, so
+     * an epoch that had ended here without one has none. Its later epochs can have one that was discarded here.
+     */
+    private void checkKeyHistory(String homeId, List<Certificate> keyHistory, InboxState inbox)
+            throws InvalidMessageException {
+        long minEpoch = streams.getRetirementKeyEpoch(homeId);
+        if (keyHistory.size() < minEpoch) {
+            throw new InvalidMessageException("receipt has key_epoch=" + keyHistory.size() + ", but " + homeId
+                    + " had reached key_epoch=" + minEpoch + " without that outcome");
+        }
+        List<Certificate> knownHistory = inbox.getKeyHistory(homeId);
+        for (int epoch = 0; epoch < Math.min(keyHistory.size(), knownHistory.size()); epoch++) {
+            if (!keyHistory
+                    .get(epoch)
+                    .getHeader()
+                    .equals(knownHistory.get(epoch).getHeader())) {
+                throw new InvalidMessageException(
+                        "receipt has another end of key_epoch=" + epoch + " than the stream from " + homeId);
+            }
+        }
+    }
+
+    private static Receipt parseReceipt(ByteString receipt) throws InvalidMessageException {
+        try {
+            return Protobufs.parse(Receipt.parser(), receipt, "receipt");
+        } catch (VerificationException _) {
+            throw new InvalidMessageException("receipt does not parse as a Receipt");
+        }
+    }
+
     /** Checks only the certificate. A forwarder that refused a summary from its own archive would retry indefinitely. */
-    private static OutcomeSummary verifyOutcome(Participation round, ByteString receipt, Federation federation)
+    private static OutcomeSummary verifyOutcome(Participation round, Receipt receipt, Federation federation)
             throws InvalidMessageException {
         VerifiedMessage verified;
         try {
-            verified = Receipts.verify(federation, Protobufs.parse(Receipt.parser(), receipt, "receipt"));
+            verified = Receipts.verify(federation, receipt);
         } catch (VerificationException _) {
             // The exception's text is not part of the rules, so it stays out of the log.
             throw new InvalidMessageException("receipt does not verify with the keys of its signer");

@@ -48,7 +48,8 @@ final class ReceivedLosses {
                 losses.addFalseLeaves(createFalseLeaves(pledge.getIndex(), positions));
             }
         }
-        return losses.build();
+        return losses.setUnknownToHome(report.getHomeRetired() && losses.getFalseLeavesCount() > 0)
+                .build();
     }
 
     static PeerLosses mergeLosses(PeerLosses first, PeerLosses second) {
@@ -59,7 +60,8 @@ final class ReceivedLosses {
                             .computeIfAbsent(leaves.getNumber(), _ -> new BitSet())
                             .or(BitSet.valueOf(leaves.getPositions().asReadOnlyByteBuffer())));
         }
-        PeerLosses.Builder merged = PeerLosses.newBuilder();
+        PeerLosses.Builder merged =
+                PeerLosses.newBuilder().setUnknownToHome(first.getUnknownToHome() || second.getUnknownToHome());
         positionsByIndex.forEach((index, positions) -> merged.addFalseLeaves(createFalseLeaves(index, positions)));
         return merged.build();
     }

@@ -90,6 +90,9 @@ final class Dispatcher {
 
     void fireTimers() {
         if (actors.organization.getRetirements().findRetiringId() != null) {
+            if (actors.log.getRules().has(Feature.OUTCOME_FORWARDING)) {
+                actors.streams.recordRetirementEpochs(input.inbox);
+            }
             RetirementSteps.endWaits(actors, input.getTimerWork());
             deliverLocalMessages();
         }
@@ -209,7 +212,7 @@ final class Dispatcher {
             } else if (message.hasOutcomeRequest()) {
                 actors.forwarding.handleRequest(inbound);
             } else if (message.hasForwardedOutcome()) {
-                actors.forwarding.handleOutcome(inbound, input.federation);
+                actors.forwarding.handleOutcome(inbound, input.inbox);
             } else if (!message.hasControl() && !message.hasAdmitted()) {
                 actors.escrow.handleMessage(inbound);
             }
@@ -330,7 +333,8 @@ final class Dispatcher {
                                 caller, command.getRetireOrganization(), () -> RetirementSteps.findObligation(actors));
             case FORWARD_OUTCOME ->
                 describeRound(
-                        actors.forwarding.forwardOutcome(caller, command.getForwardOutcome(), input.federation),
+                        actors.forwarding.forwardOutcome(
+                                caller, command.getForwardOutcome(), input.inbox.getFederation()),
                         command.getForwardOutcome().getRoundId());
             case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
         };

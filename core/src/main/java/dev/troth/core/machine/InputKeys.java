@@ -4,8 +4,8 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.StateReader;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.Block;
-import dev.troth.proto.Federation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,16 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class InputKeys {
     private InputKeys() {}
 
-    public static List<byte[]> listKeys(
-            String organizationId, Block block, List<Delivery> deliveries, Federation federation) {
+    public static List<byte[]> listKeys(Block block, List<Delivery> deliveries, InboxState inbox) {
         List<byte[]> keys = new ArrayList<>();
         var _ = InputPreparer.prepare(
-                organizationId,
+                inbox.getOrganizationId(),
                 new RecordingReader(keys),
                 /* height= */ 0,
                 block,
                 deliveries,
-                federation,
+                inbox,
                 /* storedHeight= */ 0);
         return keys;
     }

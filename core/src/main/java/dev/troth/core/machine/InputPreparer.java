@@ -24,11 +24,11 @@ import dev.troth.core.validation.Defaults;
 import dev.troth.core.validation.Validation;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
 import dev.troth.proto.Command;
 import dev.troth.proto.CommandBatch;
-import dev.troth.proto.Federation;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeNameRow;
 import dev.troth.proto.PledgeTerms;
@@ -68,7 +68,7 @@ final class InputPreparer {
             long height,
             Block block,
             List<Delivery> deliveries,
-            Federation federation,
+            InboxState inbox,
             long storedHeight) {
         InputPreparer preparer = new InputPreparer(organizationId, Rules.decode(block.getRulesVersion()));
         List<PreparedInput.Messages> messages =
@@ -79,7 +79,7 @@ final class InputPreparer {
         return new PreparedInput(
                 height,
                 block,
-                federation,
+                inbox,
                 storedHeight,
                 messages,
                 batches,

@@ -4,11 +4,11 @@ import dev.troth.core.actor.Inbound;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
-import dev.troth.proto.Federation;
 import dev.troth.proto.PledgeNameRow;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +30,8 @@ public final class PreparedInput {
 
     final long height;
     final Block block;
-    /** The members after this block, each with its keys of epoch 0. */
-    final Federation federation;
+    /** The members and their key histories after this block's slices. */
+    final InboxState inbox;
 
     final long storedHeight;
     final List<Messages> deliveries;
@@ -44,7 +44,7 @@ public final class PreparedInput {
     PreparedInput(
             long height,
             Block block,
-            Federation federation,
+            InboxState inbox,
             long storedHeight,
             List<Messages> deliveries,
             List<Commands> batches,
@@ -52,7 +52,7 @@ public final class PreparedInput {
             Set<String> retiredRoundIds) {
         this.height = height;
         this.block = block;
-        this.federation = federation;
+        this.inbox = inbox;
         this.storedHeight = storedHeight;
         this.deliveries = deliveries;
         this.batches = batches;

@@ -15,9 +15,9 @@ import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
-import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.MachineRow;
 import dev.troth.proto.OrganizationRow;
@@ -91,18 +91,18 @@ public final class StateMachine {
     /**
      * Parses and validates a block's inputs and reads the rows that they name. May run during {@link #execute}.
      *
-     * @param federation the known members, whose keys verify a forwarded outcome
+     * @param inbox the known members and their key histories, which verify a forwarded outcome
      * @param storedHeight the last checkpoint in the store, read before this call
      */
     public PreparedInput prepare(
-            long height, Block block, List<Delivery> deliveries, Federation federation, long storedHeight) {
+            long height, Block block, List<Delivery> deliveries, InboxState inbox, long storedHeight) {
         if (height == 1) {
             if (!block.hasGenesis()) {
                 throw new InvariantViolation("the block at height=1 has no genesis");
             }
             organizationId = block.getGenesis().getOrganizationId();
         }
-        return InputPreparer.prepare(organizationId, store, height, block, deliveries, federation, storedHeight);
+        return InputPreparer.prepare(organizationId, store, height, block, deliveries, inbox, storedHeight);
     }
 
     /** Executes a block's messages, then its commands, then the due timers. */

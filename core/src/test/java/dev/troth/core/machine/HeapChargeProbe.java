@@ -22,6 +22,7 @@ import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -205,7 +206,7 @@ final class HeapChargeProbe {
                 height,
                 Protobufs.parseTrusted(Block.parser(), bytes, "block"),
                 List.of(),
-                Federation.getDefaultInstance(),
+                InboxState.create(Federation.getDefaultInstance(), ""),
                 storedHeight));
         output.results()
                 .forEach(results ->

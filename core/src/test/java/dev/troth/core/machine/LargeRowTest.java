@@ -23,6 +23,7 @@ import dev.troth.core.store.StateReader;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.RoundView;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -315,7 +316,13 @@ class LargeRowTest extends Scenario {
                 .addCommandBatches(CommandBatch.newBuilder().setCaller(OPERATOR).addAllCommands(commands))
                 .build();
         return InputPreparer.prepare(
-                "home", createCountingStore(), 1_000, block, List.of(), Federation.getDefaultInstance(), 0);
+                "home",
+                createCountingStore(),
+                1_000,
+                block,
+                List.of(),
+                InboxState.create(Federation.getDefaultInstance(), "home"),
+                0);
     }
 
     private static PledgeTerms.Builder createTerms(int nodeCount) {

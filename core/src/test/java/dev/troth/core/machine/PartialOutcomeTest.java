@@ -24,8 +24,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
+import dev.troth.core.view.UnforwardedOutcome;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ConditionList;
@@ -34,12 +36,14 @@ import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ForwardOutcome;
 import dev.troth.proto.ForwardedOutcome;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
@@ -47,6 +51,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -95,6 +100,18 @@ class PartialOutcomeTest {
             federation.isolate("home", FOREVER);
             federation.storeCheckpoints();
             retireHomeAtWest();
+        }
+
+        void forwardToWest(ByteString receipt) {
+            federation.deliverScripted(
+                    "west",
+                    StreamMessage.newBuilder()
+                            .setRoundName("peak")
+                            .setForwardedOutcome(ForwardedOutcome.newBuilder()
+                                    .setHomeId("home")
+                                    .setReceipt(receipt))
+                            .build()
+                            .toByteString());
         }
 
         List<EffectNotice> listNotices(String organizationId) {
@@ -339,6 +356,46 @@ class PartialOutcomeTest {
         run.federation.runFor(REPLY_MILLIS);
 
         assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST)).containsExactly("east:dependent");
+        assertThat(run.getPledge("east:dependent").getEffectResponse())
+                .isEqualTo(EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
+        run.checkHistory();
+    }
+
+    /** West's abandonment starts the reports. North then retires the home, so its decline reaches only east. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsTheHomeOfAnEffectThatAReportCancelledAfterItsSenderRetiredTheHome(boolean isHomeIsolated)
+            throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(30));
+        run.putResources(100, "home:plant");
+        run.submitConditional("east", "dependent", requirePledge("north:base"));
+        run.submitConditional("east", "indirect", requirePledge("east:dependent"));
+        run.submitConditional("home", "indirect", requirePledge("east:indirect"));
+        run.submitConditional("east", "total", requireTotal(60));
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED));
+        run.federation.runFor(3_000);
+        if (isHomeIsolated) {
+            run.federation.isolate("home", RECONNECT_MILLIS + 30_000);
+        }
+        run.retireHomeAtWest();
+        run.federation.execute("north", ADMIN, createRetire("home"));
+        run.federation.runFor(1_000);
+
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.runUntil(RECONNECT_MILLIS + 40_000);
+
+        assertThat(run.listNotified("east", NOTICE_REASON_CONDITION_LOST))
+                .containsExactly("east:dependent", "east:indirect", "east:total");
+        assertThat(run.listNotified("home", NOTICE_REASON_CONDITION_LOST)).containsExactly("home:indirect");
+        assertThat(run.listNotified("east", NoticeReason.NOTICE_REASON_DECLINED))
+                .containsExactly("east:dependent");
+        // A retired owner's acknowledged effect counts, and is not assured.
+        assertThat(run.getRound(ROUND).getRemainingKw()).isEqualTo(30);
         run.checkHistory();
     }
 
@@ -556,11 +613,7 @@ class PartialOutcomeTest {
         var run = new Run();
         run.federation.forwardsOutcomes = false;
         run.loseHomeAfterPartialOutcome();
-        StreamMessage aborted = StreamMessage.newBuilder()
-                .setRoundName("peak")
-                .setOutcome(Outcome.newBuilder()
-                        .setSummary(OutcomeSummary.newBuilder().setStatus(ROUND_STATUS_ABORTED)))
-                .build();
+        StreamMessage aborted = createOutcome(ROUND_STATUS_ABORTED, 0);
         List<ByteString> receipts = List.of(
                 ByteString.copyFromUtf8("malformed"),
                 TestReceipts.createReceipt("east", "west", aborted),
@@ -571,22 +624,44 @@ class PartialOutcomeTest {
                 TestReceipts.createReceipt(
                         "home", "east", aborted.toBuilder().clearOutcome().build()));
 
-        for (ByteString receipt : receipts) {
-            run.federation.deliverScripted(
-                    "west",
-                    StreamMessage.newBuilder()
-                            .setRoundName("peak")
-                            .setForwardedOutcome(ForwardedOutcome.newBuilder()
-                                    .setHomeId("home")
-                                    .setReceipt(receipt))
-                            .build()
-                            .toByteString());
-        }
+        receipts.forEach(run::forwardToWest);
 
         assertThat(run.federation.getOrganization("west").listInvalidMessageReasons())
                 .hasSameSizeAs(receipts)
                 .allMatch(reason -> reason.startsWith("receipt does not"));
         assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+    }
+
+    /** West knows epoch 1 when it retires the home, and learns of epoch 2 from messages that it discards. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void rejectsAnOutcomeThatRetiredKeysForgedAndAcceptsALaterEpoch(int outcomeEpoch) {
+        var run = new Run();
+        List<Certificate> keyHistory = TestReceipts.createKeyHistory("home", "first", "second", "third");
+        TestOrganization west = run.federation.getOrganization("west");
+        west.setKeyHistory("home", keyHistory.subList(0, 1));
+        run.federation.forwardsOutcomes = false;
+        run.loseHomeAfterPartialOutcome();
+        west.setKeyHistory("home", keyHistory.subList(0, 2));
+        run.federation.storeCheckpoints();
+        run.federation.execute("west", ADMIN, createRetire("north"));
+
+        for (List<Certificate> forgedHistory : List.of(
+                List.<Certificate>of(),
+                TestReceipts.createKeyHistory("home", "forged"),
+                TestReceipts.createKeyHistory("home", "first", "forged", "third"))) {
+            run.forwardToWest(
+                    TestReceipts.createReceipt("home", "east", createOutcome(ROUND_STATUS_ABORTED, 0), forgedHistory));
+        }
+        run.forwardToWest(TestReceipts.createReceipt(
+                "home", "east", createOutcome(ROUND_STATUS_FINALIZED, 60), keyHistory.subList(0, outcomeEpoch)));
+
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(west.listInvalidMessageReasons())
+                .containsExactly(
+                        "receipt has key_epoch=0, but home had reached key_epoch=1 without that outcome",
+                        "receipt has another end of key_epoch=0 than the stream from home",
+                        "receipt has another end of key_epoch=1 than the stream from home");
     }
 
     @Test
@@ -620,6 +695,30 @@ class PartialOutcomeTest {
         assertThat(run.federation.getOrganization("west").listInvalidMessageReasons())
                 .containsExactly("the summary in receipt has an unknown field");
         assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(ROUND_STATUS_ABANDONED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4095, ROUND_STATUS_FINALIZED", "4096, ROUND_STATUS_ABANDONED"})
+    @Tag("known-issue")
+    void forwardsNoReceiptAboveFourMebibytes(int detailKibibytes, RoundStatus expectedStatus) {
+        var run = new Run();
+        run.federation.forwardsOutcomes = false;
+        run.loseHomeAfterPartialOutcome();
+        StreamMessage.Builder outcome = createOutcome(ROUND_STATUS_FINALIZED, 60).toBuilder();
+        outcome.getOutcomeBuilder()
+                .getDispositionsBuilder()
+                .addDetailsBuilder()
+                .setReason("x".repeat(detailKibibytes << 10));
+
+        CommandResult result = run.federation.execute(
+                "east",
+                Caller.newBuilder().setRole(Role.ROLE_OPERATOR).build(),
+                new UnforwardedOutcome(ROUND, MessageLocation.getDefaultInstance(), false)
+                        .createCommand(TestReceipts.createReceipt("home", "east", outcome.build())));
+        run.federation.runFor(REPLY_MILLIS);
+
+        assertThat(result).isInstanceOf(CommandResult.OfRound.class);
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(expectedStatus);
     }
 
     @Test
@@ -675,6 +774,15 @@ class PartialOutcomeTest {
                 requireTotal(30),
                 requireZone("coast", 20),
                 Condition.newBuilder().setParticipantsAtLeast(2).build());
+    }
+
+    private static StreamMessage createOutcome(RoundStatus status, long committedKw) {
+        return StreamMessage.newBuilder()
+                .setRoundName("peak")
+                .setOutcome(Outcome.newBuilder()
+                        .setSummary(
+                                OutcomeSummary.newBuilder().setStatus(status).setCommittedKw(committedKw)))
+                .build();
     }
 
     private static Condition requireTotal(long kw) {

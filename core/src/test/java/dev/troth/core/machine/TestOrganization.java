@@ -20,8 +20,10 @@ import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.ledger.stream.OutgoingMessages;
 import dev.troth.proto.Block;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
@@ -29,6 +31,7 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
+import dev.troth.proto.InboundStream;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.RegisterToken;
 import dev.troth.proto.StreamMessage;
@@ -90,7 +93,7 @@ final class TestOrganization {
 
     private final RebuiltEscrow rebuiltEscrow = new RebuiltEscrow();
     private final Genesis genesis;
-    private final Federation keys;
+    private InboxState inbox;
     private final EscrowLimits limits;
     private final StateMachine machine;
     private final MemoryStateStore restartedStore = new MemoryStateStore();
@@ -104,7 +107,7 @@ final class TestOrganization {
     TestOrganization(String id, Federation federation, EscrowLimits limits) {
         this.id = id;
         this.limits = limits;
-        keys = TestReceipts.addKeys(federation);
+        inbox = InboxState.create(TestReceipts.addKeys(federation), id);
         machine = StateMachine.load(store, limits);
         restarted = StateMachine.load(restartedStore, limits);
         blocks = new RecordedBlocks(id);
@@ -115,6 +118,15 @@ final class TestOrganization {
                 .setAdminToken(
                         RegisterToken.newBuilder().setHolder(ADMIN).setSecretHash(Hashes.sha256(ByteString.EMPTY)))
                 .build();
+    }
+
+    /** Sets the epoch ends that the stream from {@code peerId} has delivered, and resets the other peers to epoch 0. */
+    void setKeyHistory(String peerId, List<Certificate> keyHistory) {
+        InboundStream stream = InboundStream.newBuilder()
+                .setSender(peerId)
+                .addAllKeyHistory(keyHistory)
+                .build();
+        inbox = InboxState.restore(inbox.getFederation(), id, List.of(stream));
     }
 
     BlockOutput executeBlock(
@@ -137,7 +149,7 @@ final class TestOrganization {
         blockCustomizer.accept(builder);
         Block block = (++height == 1 ? builder.setGenesis(genesis) : builder).build();
         machine.setHeapBudget(heapBudgetBytes);
-        PreparedInput input = machine.prepare(height, block, deliveries, keys, storedHeight);
+        PreparedInput input = machine.prepare(height, block, deliveries, inbox, storedHeight);
         // The store advances between prepare and execute, as it can in a pipeline.
         if (checkpoint) {
             store.write(unstoredRows);
@@ -148,7 +160,7 @@ final class TestOrganization {
         while (machine.prepareDecisions()) {}
         machine.listBackgroundDecisions().forEach(BackgroundDecision::solveRound);
         BlockOutput restartedOutput =
-                restarted.execute(restarted.prepare(height, block, deliveries, keys, checkpointHeight));
+                restarted.execute(restarted.prepare(height, block, deliveries, inbox, checkpointHeight));
         assertThat(describeOutput(restartedOutput))
                 .as("block %d of %s after a restart", height, id)
                 .isEqualTo(describeOutput(output));

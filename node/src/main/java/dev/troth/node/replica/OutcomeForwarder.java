@@ -9,7 +9,6 @@ import dev.troth.node.history.BlockHistory;
 import dev.troth.node.replica.request.CommandRouter;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
-import dev.troth.proto.ForwardOutcome;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Role;
 import java.util.ArrayList;
@@ -33,9 +32,6 @@ final class OutcomeForwarder {
     /** No token has an empty name. */
     private static final Caller CALLER =
             Caller.newBuilder().setRole(Role.ROLE_OPERATOR).build();
-
-    /** A receipt is part of one block here and of one at each requester. */
-    private static final int MAX_RECEIPT_BYTES = 4 << 20;
 
     /** A batch takes no further receipt once it has this size. */
     private static final int MAX_BATCH_BYTES = 128 << 10;
@@ -114,20 +110,16 @@ final class OutcomeForwarder {
         for (UnforwardedOutcome outcome : delivered) {
             Receipt receipt = proofs.getReceipt(outcome.location());
             ByteString bytes = (outcome.isForwarded() ? Receipts.unwrapForwarded(receipt) : receipt).toByteString();
-            if (bytes.size() > MAX_RECEIPT_BYTES) {
+            Command command = outcome.createCommand(bytes);
+            if (command.getForwardOutcome().getReceipt().isEmpty()) {
                 LOGGER.warn(
                         "The outcome is too large to forward: round_id={} bytes={} max_bytes={}",
                         outcome.roundId(),
                         bytes.size(),
-                        MAX_RECEIPT_BYTES);
-                bytes = ByteString.EMPTY;
+                        UnforwardedOutcome.MAX_RECEIPT_BYTES);
             }
-            commands.add(Command.newBuilder()
-                    .setForwardOutcome(ForwardOutcome.newBuilder()
-                            .setRoundId(outcome.roundId())
-                            .setReceipt(bytes))
-                    .build());
-            byteCount += bytes.size();
+            commands.add(command);
+            byteCount += command.getForwardOutcome().getReceipt().size();
             if (byteCount >= MAX_BATCH_BYTES) {
                 break;
             }

@@ -6,6 +6,7 @@ import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.Delivery;
+import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -86,7 +87,11 @@ final class SlowOrganization {
         }
         proposedMillis = nowMillis;
         var input = machine.prepare(
-                ++height, createBlock(nowMillis), takeDeliveries(nowMillis), Federation.getDefaultInstance(), 0);
+                ++height,
+                createBlock(nowMillis),
+                takeDeliveries(nowMillis),
+                InboxState.create(Federation.getDefaultInstance(), ""),
+                0);
         long startNanos = THREADS.getCurrentThreadCpuTime();
         BlockOutput output = machine.execute(input);
         long foldNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
