@@ -399,6 +399,36 @@ class PartialOutcomeTest {
         run.checkHistory();
     }
 
+    @Test
+    void tellsTheHomeOfAnEffectThatAReportWithheldBeforeTheOutcome() throws VerificationException {
+        var run = new Run(Rules.NEWEST, createRoundTerms(70));
+        run.putResources(100, "home:plant");
+        run.submitConditional("east", "dependent", requirePledge("north:base"));
+        run.submitConditional("home", "indirect", requirePledge("east:dependent"));
+        run.runUntilFinalized();
+        run.federation.isolate("west", RECONNECT_MILLIS);
+        run.federation.isolate("east", RECONNECT_MILLIS);
+        run.federation.runFor(REPLY_MILLIS);
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED));
+        run.federation.runFor(3_000);
+        run.federation.isolate("home", RECONNECT_MILLIS + 30_000);
+        run.retireHomeAtWest();
+        run.federation.execute("north", ADMIN, createRetire("home"));
+        run.federation.execute(
+                "north", AGENT, Requests.createResponse("north:base", EffectResponse.EFFECT_RESPONSE_DECLINED));
+        run.federation.runFor(1_000);
+        run.federation.storeCheckpoints();
+
+        run.federation.runUntil(RECONNECT_MILLIS + 40_000);
+
+        assertThat(run.listEffects("east")).isEmpty();
+        assertThat(run.listNotified("east", NoticeReason.NOTICE_REASON_DECLINED))
+                .containsExactly("east:dependent");
+        assertThat(run.listNotified("home", NOTICE_REASON_CONDITION_LOST)).containsExactly("home:indirect");
+        run.checkHistory();
+    }
+
     /** 70 kW remain after the decline, and 40 kW without west. */
     @ParameterizedTest
     @ValueSource(strings = {"home", "east", "north"})
