@@ -94,8 +94,15 @@ class Machine:
         }
         command = ["nsenter", f"--net=/run/netns/{self.namespace}", self.launcher, "node", "--config", "node.json"]
         with self.process_lock, self.log_file.open("ab") as log:
+            # With autogroup scheduling, all processes of one session would get the CPU share of a single process.
             self.process = subprocess.Popen(
-                command, cwd=self.directory, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                command,
+                cwd=self.directory,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
 
     def stop_replica(self, signal_number: int = signal.SIGKILL) -> None:

@@ -53,7 +53,12 @@ class Scenario:
         with (self.output_directory / f"{name}.log").open("wb") as log:
             command = [str(each) for each in arguments]
             self.programs[name] = subprocess.Popen(
-                command, cwd=self.output_directory, env=os.environ | (environment or {}), stdout=log, stderr=log
+                command,
+                cwd=self.output_directory,
+                env=os.environ | (environment or {}),
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
 
     def start_tool(
