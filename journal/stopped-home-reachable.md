@@ -62,6 +62,20 @@ It lasted over 70 s if only the leader's link was narrow, although a standby rou
 
 **Cause.** Any incomplete frame on the link counted as a transfer of each of its subscriptions, and so restarted the timer.
 
-**Fix.** An incomplete frame only pauses the timer. The sender's own fragments still restart it. So detection takes longer on a busy link, and a link that always has an incomplete frame still prevents it.
+**Fix.** An incomplete frame only pauses the timer. The sender's own fragments still restart it. That still left the next case.
 
 **Test.** `FaultyPeerTest.reportsARelayedSenderThatLacksMessagesAsUnreachable`. Its case with 20 KB failed without the fix.
+
+## A saturated relay hid them for good
+
+**Found by** a model that read the fix above. Another reproduced it in the simulation; it did not run on real processes.
+
+**Symptom.** The relay sent 110% of the link's 256 kbit/s or 2 Mbit/s. A relayed sender whose heartbeats reported too few messages was reachable in each of 60 seconds. One that was cut off was already unreachable after 7 s.
+
+**Cause.** Such a link always has an incomplete frame, so the timer never ran. The pause exists because the last heartbeat may be older than the cursor.
+
+**Fix.** A heartbeat that answers a request from after the last fragment cannot be older than the cursor, however long it was queued. If it reports too few messages, the paused time counts. The sender is now unreachable after 17 s at both rates.
+
+**Cost.** No message and no field. Detection takes 15 s plus the delay of the link's queue.
+
+**Tests.** Both cases of `FaultyPeerTest.reportsARelayedSenderThatLacksMessagesBehindASaturatedLink` failed without the fix. `keepsAHealthyRelayedSenderReachableBehindASaturatedLink` and `reportsARelayedSenderThatIsCutOffBehindASaturatedLink` pass with and without it.

@@ -67,6 +67,7 @@ final class ReceivedStream {
     private final ReceptionStallTimer senderLagStall = new ReceptionStallTimer();
 
     private long receivedFragmentCount;
+    private long lastFragmentNanos;
     private long rejectionAgeMillis = REJECTION_EXPIRY_MILLIS;
     private InboundStream cursor;
     private long roundTripMillis;
@@ -96,6 +97,7 @@ final class ReceivedStream {
         this.sender = sender;
         inbox = new Inbox(state);
         cursor = inbox.getStream(sender);
+        lastFragmentNanos = context.getEnvironment().getMonotonicNanos();
         routes = new RouteSelector(receiver, this, sender);
         updateMembers();
     }
@@ -144,8 +146,12 @@ final class ReceivedStream {
         routes.onTick(elapsedMillis);
         rejectionAgeMillis += elapsedMillis;
         rejectionStall.onTick(elapsedMillis, cursor.getReceivedCount(), isRejectingBacklog());
-        // The frame may belong to another stream of a relay, so it pauses the timer and does not restart it.
-        senderLagStall.onTick(isAwaitingFrame() ? 0 : elapsedMillis, receivedFragmentCount, isSenderBehind());
+        if (isAwaitingFrame()) {
+            // The frame may belong to another stream of a relay, so it does not restart the timer.
+            senderLagStall.onUnconfirmedTick(elapsedMillis, receivedFragmentCount, isSenderBehind());
+        } else {
+            senderLagStall.onTick(elapsedMillis, receivedFragmentCount, isSenderBehind());
+        }
         sendMissedKeyHistory(elapsedMillis);
         refusalAgeMillis += elapsedMillis;
         if (refusalAgeMillis >= KEY_HISTORY_INTERVAL_MILLIS) {
@@ -340,6 +346,13 @@ final class ReceivedStream {
         if (heartbeat.hasRequestNanos()) {
             subscription.awaitingAnswer = false;
             subscription.unansweredMillis = 0;
+            // However long it was queued, the answer to a request that followed the last fragment is newer than the
+            // cursor.
+            if (heartbeat.getRequestNanos() - lastFragmentNanos > 0
+                    && subscription.equals(routes.getLastWorking())
+                    && isSenderBehind()) {
+                senderLagStall.confirmStall();
+            }
         }
         if (!subscription.hasHeartbeat()) {
             subscription.firstAnswerMillis = subscription.unproductiveMillis;
@@ -383,6 +396,7 @@ final class ReceivedStream {
         long previousCount = cursor.getReceivedCount();
         Slice slice = subscription.appendFragment(fragment);
         receivedFragmentCount++;
+        lastFragmentNanos = context.getEnvironment().getMonotonicNanos();
         routes.onFragmentReceived(subscription, fragment.getData().size());
         if (slice != null) {
             onSlice(subscription, slice);

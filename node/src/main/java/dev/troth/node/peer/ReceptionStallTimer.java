@@ -7,11 +7,25 @@ final class ReceptionStallTimer {
 
     private long lastPosition;
     private long stalledMillis;
+    private long unconfirmedMillis;
 
     /** Any change of {@code position} is progress. */
     void onTick(long elapsedMillis, long position, boolean isWaiting) {
-        stalledMillis = isWaiting && position == lastPosition ? stalledMillis + elapsedMillis : 0;
+        boolean isStalled = isWaiting && position == lastPosition;
+        stalledMillis = isStalled ? stalledMillis + elapsedMillis : 0;
+        unconfirmedMillis = isStalled ? unconfirmedMillis : 0;
         lastPosition = position;
+    }
+
+    /** As {@link #onTick}, but {@code isWaiting} may be outdated, so the time counts only after {@link #confirmStall}. */
+    void onUnconfirmedTick(long elapsedMillis, long position, boolean isWaiting) {
+        unconfirmedMillis += elapsedMillis;
+        onTick(0, position, isWaiting);
+    }
+
+    void confirmStall() {
+        stalledMillis += unconfirmedMillis;
+        unconfirmedMillis = 0;
     }
 
     boolean hasExpired() {

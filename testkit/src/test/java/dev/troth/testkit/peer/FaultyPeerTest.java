@@ -83,16 +83,8 @@ class FaultyPeerTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 20_000})
     void reportsARelayedSenderThatLacksMessagesAsUnreachable(int relayMessageBytes) {
-        federation.network.partition(sender.listMachines(), receiver.listMachines());
-        federation.network.partition(
-                sender.listMachines(), federation.groups.get(3).listMachines());
-        federation.network.limitBandwidth(receiver.listMachines(), 2_000_000);
-        sender.sendMessage(receiver);
-        federation.awaitDeliveryMillis(sender, receiver);
-        federation.runForMillis(3_000);
-        assertThat(receiver.leader.streams.isReachable(sender.id)).isTrue();
-        federation.network.setFrameInterceptor((from, _, frame) ->
-                List.of(from.getOrganizationId().equals(sender.id) ? clearSentCount(frame) : frame));
+        relaySenderOverNarrowLink(2_000_000);
+        clearSentCountsOfSender();
 
         for (int index = 0; index < 10; index++) {
             third.sendBatch(receiver, 1, relayMessageBytes, true);
@@ -101,6 +93,62 @@ class FaultyPeerTest {
 
         assertThat(receiver.leader.streams.isReachable(sender.id)).isFalse();
         assertThat(receiver.leader.streams.isReachable(third.id)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {256_000, 2_000_000})
+    void reportsARelayedSenderThatLacksMessagesBehindASaturatedLink(int bitsPerSecond) {
+        relaySenderOverNarrowLink(bitsPerSecond);
+        clearSentCountsOfSender();
+
+        assertThat(recordReachabilityOnSaturatedLink(bitsPerSecond).subList(30, 60))
+                .containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {256_000, 2_000_000})
+    void reportsARelayedSenderThatIsCutOffBehindASaturatedLink(int bitsPerSecond) {
+        relaySenderOverNarrowLink(bitsPerSecond);
+        federation.network.isolate(sender.listMachines());
+
+        assertThat(recordReachabilityOnSaturatedLink(bitsPerSecond).subList(30, 60))
+                .containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {256_000, 2_000_000})
+    void keepsAHealthyRelayedSenderReachableBehindASaturatedLink(int bitsPerSecond) {
+        relaySenderOverNarrowLink(bitsPerSecond);
+        sender.sendMessage(receiver);
+
+        assertThat(recordReachabilityOnSaturatedLink(bitsPerSecond)).containsOnly(true);
+    }
+
+    private void relaySenderOverNarrowLink(int bitsPerSecond) {
+        federation.network.partition(sender.listMachines(), receiver.listMachines());
+        federation.network.partition(
+                sender.listMachines(), federation.groups.get(3).listMachines());
+        federation.network.limitBandwidth(receiver.listMachines(), bitsPerSecond);
+        sender.sendMessage(receiver);
+        federation.awaitDeliveryMillis(sender, receiver);
+        federation.runForMillis(3_000);
+        assertThat(receiver.leader.streams.isReachable(sender.id)).isTrue();
+    }
+
+    private void clearSentCountsOfSender() {
+        federation.network.setFrameInterceptor((from, _, frame) ->
+                List.of(from.getOrganizationId().equals(sender.id) ? clearSentCount(frame) : frame));
+    }
+
+    /** Returns the sender's reachability at each of 60 seconds, in which the relay sends 110% of {@code bitsPerSecond}. */
+    private List<Boolean> recordReachabilityOnSaturatedLink(int bitsPerSecond) {
+        List<Boolean> samples = new ArrayList<>();
+        for (int second = 0; second < 60; second++) {
+            third.sendBatch(receiver, 11, bitsPerSecond / 80, true);
+            federation.runForMillis(1_000);
+            samples.add(receiver.leader.streams.isReachable(sender.id));
+        }
+        return samples;
     }
 
     @Test
