@@ -61,8 +61,14 @@ A model that read `RetiredRowBudget` suspected it, and a test confirmed it. With
 The first form of this fix charged them without a limit. A model that tested it found that one agent's renewals of over 64 MiB of pages then left no share for any other token, so the first acknowledgement of a small round got `OVERLOADED`.
 Repeated declines do the same in rules versions 3 and 4. Version 5 charges neither beyond the share. Both tests of `RetiredRowBudgetTest` fail without that. They lower the budget, because 70 MB of pages exhaust the heap of the test federation.
 
-**Still open**, as in version 4. A token may use as much as is still free, so several tokens together can use all of the budget, and then another token's command on a small retired round gets `OVERLOADED` until the next checkpoint.
-A second tester's pages of 70 kB and budget of 256 KiB needed four tokens (`RetiredRowBudgetTest.throttlesASmallRoundAfterSeveralTokensUseTheirShares`). No fix was built. The charged bytes stay within the budget plus one command's rows for any number of tokens.
+A token may use as much as is still free, so several tokens together could still use all of the budget. Another token's command on a small retired round then got `OVERLOADED` until the next checkpoint.
+A second model that tested it needed four tokens, with pages of 70 kB and a budget of 256 KiB.
+
+**Cause.** A refusal read no row, so it could not tell a small round from a large one. **Fix**, in version 5. Beyond its share, a command looks up the lengths of its rows without making the round resident, and passes if they cost nothing.
+The lookup may read a large row, so a token gets no further one after its first refusal. Granting each token one large command instead would let the number of tokens decide how much a checkpoint hashes and writes.
+
+`RetiredRowBudgetTest.throttlesASmallRoundAfterSeveralTokensUseTheirSharesOnlyBeforeVersion5` and `throttlesATokenUntilTheNextCheckpointOnceItNamesALargeRowBeyondTheBudget` fail without it. **Cost** (argued): between two checkpoints, each refused token
+reads the rows of one command beyond the budget, and changes none. Commands on large rows [are still throttled](overload.md#still-open), whichever tokens used the budget.
 
 ## Tests
 

@@ -43,6 +43,7 @@ final class RetiredRowBudget {
     private final long maxBytes;
     private final Set<Row> chargedRows = new HashSet<>();
     private final Map<String, Long> usedBytesByToken = new HashMap<>();
+    private final Set<String> refusedTokenNames = new HashSet<>();
     private long usedBytes;
 
     RetiredRowBudget(
@@ -59,7 +60,8 @@ final class RetiredRowBudget {
     }
 
     /**
-     * Charges a command, or returns why it has to wait. A refusal reads no row. A token may use as much as is still free.
+     * Charges a command, or returns why it has to wait. A token may use as much as is still free. Only its first
+     * refusal between two checkpoints reads a row.
      *
      * @param roundId the round that the command reads apart from those of its pledges, or empty
      */
@@ -72,7 +74,9 @@ final class RetiredRowBudget {
         List<Row> rows = listRows(command, roundId, storedNames);
         if (!chargedRows.containsAll(rows)
                 && usedBytesByToken.getOrDefault(caller.getTokenName(), 0L) >= maxBytes - usedBytes) {
-            if (!isUrgent(command, storedNames, rules)) {
+            boolean isExempt = isUrgent(command, storedNames, rules)
+                    || (rules.has(Feature.UNTHROTTLED_ACKNOWLEDGEMENTS) && admitSmallRows(caller, rows));
+            if (!isExempt) {
                 return ApiErrors.create(
                         ERROR_CODE_OVERLOADED,
                         "commands on decided rounds with large conditions have used the caller's share of " + maxBytes
@@ -94,6 +98,7 @@ final class RetiredRowBudget {
     void clearCharges() {
         chargedRows.clear();
         usedBytesByToken.clear();
+        refusedTokenNames.clear();
         usedBytes = 0;
     }
 
@@ -111,6 +116,23 @@ final class RetiredRowBudget {
         return binding != null
                 && (timers.hasAcknowledgementTimer(binding.roundId(), binding.index())
                         || validityTimers.hasTimer(binding.roundId(), binding.index()));
+    }
+
+    /**
+     * Returns whether {@code rows} cost nothing. Their lengths are in the round's row, which may be large itself, so a token
+     * that has named a large row gets no further lookup until the next checkpoint.
+     */
+    private boolean admitSmallRows(Caller caller, List<Row> rows) {
+        if (refusedTokenNames.contains(caller.getTokenName())) {
+            return false;
+        }
+        for (Row row : rows) {
+            if (!chargedRows.contains(row) && computeCost(rounds.peek(row.roundId()), row) > 0) {
+                refusedTokenNames.add(caller.getTokenName());
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<Row> listRows(Command command, String roundId, Map<String, PledgeNameRow> storedNames) {
@@ -160,16 +182,20 @@ final class RetiredRowBudget {
     }
 
     private void chargeRow(Caller caller, Row row) {
-        Participation round = chargedRows.add(row) ? rounds.find(row.roundId()) : null;
+        long cost = chargedRows.add(row) ? computeCost(rounds.find(row.roundId()), row) : 0;
+        if (cost > 0) {
+            usedBytes += cost;
+            usedBytesByToken.merge(caller.getTokenName(), cost, Long::sum);
+        }
+    }
+
+    private static long computeCost(@Nullable Participation round, Row row) {
         if (round == null) {
-            return;
+            return 0;
         }
         long length = row.pageIndex() == ROUND_ROW
                 ? round.getPledges().getLastPageLength()
                 : round.getPledges().getFullPageLength(row.pageIndex());
-        if (length >= StoredBytes.MIN_LENGTH) {
-            usedBytes += length;
-            usedBytesByToken.merge(caller.getTokenName(), length, Long::sum);
-        }
+        return length >= StoredBytes.MIN_LENGTH ? length : 0;
     }
 }

@@ -178,7 +178,8 @@ public enum Feature {
     OUTCOME_FORWARDING(5),
     /**
      * The budget for retired rows refuses no acknowledgement whose {@code acknowledge_within} or {@code valid_for} is running,
-     * and charges neither it nor a decline beyond the token's share.
+     * and charges neither it nor a decline beyond the token's share. It refuses a command on small rows only if its token has
+     * named a large one beyond its share.
      */
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */

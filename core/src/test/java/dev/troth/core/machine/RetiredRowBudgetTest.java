@@ -26,7 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The effect on other commands of those that the budget for retired rows never refuses. */
@@ -108,21 +108,37 @@ class RetiredRowBudgetTest {
                 .isEqualTo(ERROR_CODE_UNSPECIFIED);
     }
 
-    /** Expected failure. A token may use as much as is still free, so a few tokens together leave nothing. */
     @Test
-    @Tag("known-issue")
-    void throttlesASmallRoundAfterSeveralTokensUseTheirShares() {
-        CommandBatch[] batches = new CommandBatch[LARGE_ROUND_COUNT + 1];
-        for (int index = 0; index < LARGE_ROUND_COUNT; index++) {
+    void throttlesASmallRoundAfterSeveralTokensUseTheirSharesOnlyBeforeVersion5() {
+        assertThat(acknowledgeAfterBudgetIsUsed(new Workload(Rules.VERSION_4), "small"))
+                .containsExactly(ERROR_CODE_OVERLOADED);
+        assertThat(acknowledgeAfterBudgetIsUsed(new Workload(Rules.VERSION_5), "small"))
+                .containsExactly(ERROR_CODE_UNSPECIFIED);
+    }
+
+    @Test
+    void throttlesATokenUntilTheNextCheckpointOnceItNamesALargeRowBeyondTheBudget() {
+        var workload = new Workload(Rules.NEWEST);
+
+        assertThat(acknowledgeAfterBudgetIsUsed(workload, "small", "p" + (LARGE_ROUND_COUNT - 1), "small"))
+                .containsExactly(ERROR_CODE_UNSPECIFIED, ERROR_CODE_OVERLOADED, ERROR_CODE_OVERLOADED);
+        assertThat(acknowledgeAfterBudgetIsUsed(workload, "small")).containsExactly(ERROR_CODE_UNSPECIFIED);
+    }
+
+    /** Other tokens first name all large rounds but the last, which uses the whole budget. */
+    private static List<ErrorCode> acknowledgeAfterBudgetIsUsed(Workload workload, String... pledgeNames) {
+        CommandBatch[] batches = new CommandBatch[LARGE_ROUND_COUNT];
+        for (int index = 0; index < LARGE_ROUND_COUNT - 1; index++) {
             batches[index] = createBatch(
                     ADMIN.toBuilder().setTokenName("token" + index).build(),
                     List.of(createResponse("home:p" + index, EFFECT_RESPONSE_DECLINED)));
         }
-        batches[LARGE_ROUND_COUNT] =
-                createBatch(ADMIN, List.of(createResponse("home:small", EFFECT_RESPONSE_ACKNOWLEDGED)));
-
-        assertThat(new Workload(Rules.NEWEST).executeCheckpoint(batches).getLast())
-                .containsExactly(ERROR_CODE_OVERLOADED);
+        batches[LARGE_ROUND_COUNT - 1] = createBatch(
+                ADMIN,
+                Stream.of(pledgeNames)
+                        .map(name -> createResponse("home:" + name, EFFECT_RESPONSE_ACKNOWLEDGED))
+                        .toList());
+        return workload.executeCheckpoint(batches).getLast();
     }
 
     private static Command createRenewal(int index) {
