@@ -40,6 +40,12 @@ handovers. But the measurement delayed a necessary one: in `NarrowLeaderLinkTest
 passed that case, and brought back a handover on equal links. A leader beside followers of an earlier release also never handed over. An aborted round is worse than
 a needless handover, so the commit was undone.
 
+## A failed attempt: waiting for the transfer
+
+With 4 s of congestion instead of 0.3 s before a leader steps down, the group with equal links of 1 Mbit/s kept its leader, and the round of `healthyReplicasTakeOverBeforeTheDeadline` finalized at all six start times.
+But in `healthyReplicasTakeOverWhileALargeBlockFillsTheUplink`, a small write behind the narrow leader's large block got 503 after its 3 s. The large block needs about 3.2 s to reach two followers on those equal links,
+so no threshold serves both cases. It was not kept.
+
 ## A baseline for each member
 
 One part of that commit needs no measurement, and removes the last limit where only one follower's round trip changes. A queue on the leader's link

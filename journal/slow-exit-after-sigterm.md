@@ -36,3 +36,23 @@ So the fix shortened the slowest replies by about 150 ms and made no pledge late
 
 In one of the ten stops with the fix, the third replica displaced the successor with a second election, and the slowest reply took 259 ms. None of the ten without it did.
 That replica may have seen the old leader's connections close before it heard of the successor. This was not traced.
+
+## The stop is not the cause of the late pledges
+
+A model that looked for the cause simulated 100 pledges for each distance from the deadline, one every 20 ms, around the stop of a home's leader. A starved replica runs for 10 ms of every 100.
+The cells have the late pledges, as a range over three times of the signal. Without starvation there was one run.
+
+| Starved | Stop | Sent 100 ms before the deadline | 200 ms | 500 ms | 1.2 s |
+| --- | --- | --- | --- | --- | --- |
+| None | `SIGTERM` | 4 | 0 | 0 | 0 |
+| The leader | None | 23 | 0 | 0 | 0 |
+| The leader | `SIGTERM` | 6 to 8 | 0 | 0 | 0 |
+| The leader | `SIGKILL` | 4 to 9 | 0 | 0 | 0 |
+| All three | None | 68 | 35 | 15 | 0 |
+| All three | `SIGTERM` | 66 to 67 | 31 to 40 | 16 to 19 | 0 |
+| All three | `SIGKILL` | 76 to 83 | 59 to 72 | 41 to 57 | 6 to 22 |
+
+A planned stop of a starved leader made fewer pledges late than keeping it. In a healthy group, either signal raised the slowest reply from about 58 ms to between 111 and 124 ms.
+If every replica is starved, pledges are about as late without a stop, and that run had an election too. The simulation has no JVM exit, so this says nothing of the fix above.
+
+**Tests.** `StarvedLeaderDrainTest.acceptsEveryPledgeIfOnlyTheLeaderIsStarved`. Its `refusesPledgesAsLateIfEveryReplicaIsStarved` is an expected failure, with 8 of 40 pledges late both with and without the signal.

@@ -31,6 +31,22 @@ the worst of 20 failovers after a delay spike from 88 to 335 ms.
 The third confirms the cause, but saves only a fifth of the gap. One sample that a pause delayed would then lengthen failure detection,
 and the timeout with which `GroupClock` bounds a hidden clock jump. None was kept.
 
+### Postponing the step-down
+
+A later attempt kept a leader in its term for 2 s without a majority's responses. The followers' pre-votes do no harm meanwhile, because heartbeats arrive again before they do.
+The last column is the cost to a leader that can send but not receive, in three runs. A write at this round trip takes about 2.8 s of its 3 s timeout, so any disturbance fails it.
+
+| Leader without responses | Steps | With an election | With a 503 | Longest gap between confirmed writes | First write after an inbound cut |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 5 | 5 | 5 | 12.9 to 13.4 s | 0.8 s |
+| Keeps sending heartbeats | 5 | 0 | 1 | 2.9 to 5.9 s | 2.7 s |
+| Sends nothing until a response arrives | 5 | 1 | 2 | 3.2 to 12.9 s | 0.7 to 0.8 s |
+| The same, but sends for 5 s after such a gap | 12 | 1 | 6 | 2.9 to 13.8 s | Not run |
+| The same, at a round trip of 1.2 s | 6 | 3 | 6 | 7.5 to 20.7 s | Not run |
+
+None was kept. The second row more than triples the outage of a one-way cut. The others remove neither the election nor the 503. In all of them an isolated replica reports itself as the leader for 2 s longer,
+and by the code also refuses its vote for that long. They ran only in these scenarios.
+
 ## Test
 
 `RoundTripIncreaseTest.repeatsElectionsAndFailsAWriteAfterASuddenIncrease` passes while the fault exists, and checks the recovery.
