@@ -38,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * <p>Retired keys may have leaked. A certificate that only they signed is therefore only listed if its peer has confirmed the
  * end of its epoch in this log, since a correct peer accepts only one history. Otherwise it suspends that peer's stream, and
  * only a second such peer causes a halt.
+ *
+ * <p>A retired peer's certificate is only logged. A recovery retires a silent peer in order to continue without the blocks that
+ * it may hold, and this log takes no further message from it.
  */
 final class RollbackDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -69,6 +72,7 @@ final class RollbackDetector {
 
     private final Set<String> peersBeingChecked = ConcurrentHashMap.newKeySet();
     private final Set<String> peersReadingStore = ConcurrentHashMap.newKeySet();
+    private final Set<String> loggedRetiredPeerIds = ConcurrentHashMap.newKeySet();
     /** The causes of earlier halts and suspensions whose first certificate this log has not yet been shown to contain. */
     private final List<StoredConflict> unresolvedConflicts = new CopyOnWriteArrayList<>();
 
@@ -259,6 +263,12 @@ final class RollbackDetector {
         long ownHeight = Certificates.getTrustedHeader(own).getHeight();
         String description = peerId + " holds a certificate of " + organizationId + " for height " + header.getHeight()
                 + " that contradicts this replica's block at height " + ownHeight;
+        if (context.getRetirements().isRetired(peerId)) {
+            if (loggedRetiredPeerIds.add(peerId)) {
+                LOGGER.warn("Continuing, because that peer is retired: {}", description);
+            }
+            return;
+        }
         ConflictEvidence.Builder conflict =
                 ConflictEvidence.newBuilder().setFirst(certificate).setSecond(own);
         // A relay that holds the retired keys could have inserted the certificate.

@@ -377,6 +377,40 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThat(call(survivor, listEffects("")).getEffectsList()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesIfAPeerThatWasDeclaredLostReturnsWithALostBlock(boolean recoversSite) {
+        int sharedHeight = monitor.getHeaders(participant.getId()).size();
+        sendPledgeWithoutSurvivor();
+        losePair();
+        monitor.discardBlocksAbove(participant.getId(), sharedHeight);
+        List<Runnable> homeRestarts = home.getReplicas().stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::crash))
+                .toList();
+        restorePair();
+        for (SimulatedReplica replica : recoversSite ? List.of(survivor) : restored) {
+            var _ = declare(
+                    replica,
+                    createRequest()
+                            .setRecoverSite(recoversSite)
+                            .setAcceptDataLoss(true)
+                            .addLostPeerIds(home.getId()));
+        }
+        waitUntilRecovered();
+        issueLocalEffect(survivor, "new");
+
+        homeRestarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(30));
+        Stream.concat(Stream.of(survivor), restored.stream())
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList()
+                .forEach(Runnable::run);
+        simulation.runFor(ofSeconds(30));
+
+        issueLocalEffect(survivor, "later");
+        assertThat(call(survivor, listEffects("")).getEffectsList()).hasSize(2);
+    }
+
     @Test
     void comparesTheAnswerOfAPeerThatWasDeclaredLost() {
         sendPledgeWithoutSurvivor();
