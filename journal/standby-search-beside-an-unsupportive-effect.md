@@ -9,7 +9,9 @@ the search differed from it in 60, and in 15 of those it missed a target that th
 or a further pledge only for support is then rejected, not raised. The fallback to the search of version 4 finds some of them. Silent and overdue owners use the same code.
 
 **Partial fix.** The search sets `search_limited` when it rejects, for lack of support, a call in which some pledge is below its full amount. In the same 100,000 rounds, all 60 differing calls have the flag, and so do 254 that equal the oracle's.
-The texts for that flag still name the step limit as the cause.
+
+**A false cause.** A model that read this fix found that the stand-down's certified reason, `troth show` and `troth audit explain` named the step limit for that flag.
+They now say that the search was incomplete, which is true for both causes. The cost is that they do not tell the causes apart. `StandbySearchLimitTest.namesNoStepLimitIfTheSearchSkipsAmountsBesideARetiredOwner` fails with the old reason.
 
 **An exact search was not built.** `AmountSearch` raises a counter to the threshold of a false leaf. For support it would have to add the kW of the unsupportive effects and of all that rest on them, which change with the amounts and with the owner. That needs a second fixed point in each node.
 

@@ -243,7 +243,7 @@ public final class EventDescriptions {
     }
 
     private static String describeSearchLimit(boolean isLimited) {
-        return isLimited ? "; its search ended at the step limit, so a better selection may exist" : "";
+        return isLimited ? "; its search was incomplete, so a better selection may exist" : "";
     }
 
     /** Returns a suffix for the text of a decline, which is empty if nothing more is known. */

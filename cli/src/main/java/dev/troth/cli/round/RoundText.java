@@ -53,7 +53,7 @@ public final class RoundText {
             }
         }
         if (round.getSearchLimited()) {
-            line.append("; the search ended at its step limit, so a better selection may exist");
+            line.append("; the search was incomplete, so a better selection may exist");
         }
         if (round.getOmittedOrganizationsCount() > 0) {
             line.append("; not in the audience, because not known to have rules version 4: "

@@ -214,9 +214,7 @@ final class ContingencyRules {
                             .setAtMillis(home.nowMillis())
                             .setOrderedAtMillis(home.nowMillis())
                             .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()
-                                    + (isSearchLimited
-                                            ? " with the best standby call found before the search's step limit"
-                                            : "")));
+                                    + (isSearchLimited ? " with the best standby call of an incomplete search" : "")));
         }
         awaitsOwners = call != null
                 && (terms.getMaxKw() != 0

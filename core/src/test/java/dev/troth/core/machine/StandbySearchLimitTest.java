@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class StandbySearchLimitTest extends ContingencyScenario {
     private static final long TARGET_KW = 100_000_500;
+    private static final String INCOMPLETE_SEARCH = " with the best standby call of an incomplete search";
 
     /** Every sum of the standby pledges is 0 or 1 modulo 1,000, so none is the target, and no table fits the step limit. */
     @Test
@@ -30,8 +31,36 @@ class StandbySearchLimitTest extends ContingencyScenario {
     void statesInTheStandDownThatTheSearchGaveUp() {
         runUntilTrip(TARGET_KW);
 
-        assertThat(getRound(ROUND).getStandDown().getReason()).contains("step limit");
+        assertThat(getRound(ROUND).getStandDown().getReason()).endsWith(INCOMPLETE_SEARCH);
         assertThat(getRound(ROUND).getSearchLimited()).isTrue();
+    }
+
+    /** The search rejects 100 kW of the reserve, whose condition then needs the retired owner. It takes a few steps. */
+    @Test
+    void namesNoStepLimitIfTheSearchSkipsAmountsBesideARetiredOwner() {
+        putResources(1_000, "east:plant", "home:plant");
+        openRound(ROUND, createRoundTerms(500).setRequiredKw(500).setMaxKw(500).setStandbyKw(500));
+        submitAccepted(ROUND, "base", createFirm("east:plant", 400));
+        submitAccepted(ROUND, "tripping", createFirm("home:plant", 100));
+        submitAccepted(
+                ROUND,
+                "reserve",
+                createFirm("home:plant", 500)
+                        .setMinKw(100)
+                        .setCondition(Condition.newBuilder().setTotalAtLeastKw(500))
+                        .setPricePerMwh(10)
+                        .setStandby(true));
+        federation.runUntil(DEADLINE + 300);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:base", "home:tripping");
+        federation.execute("home", Requests.ADMIN, Requests.createRetire("east"));
+        federation.runFor(5_000);
+
+        respond(EFFECT_RESPONSE_DECLINED, "home:tripping");
+        federation.runFor(1_000);
+
+        assertThat(getRound(ROUND).getSearchLimited()).isTrue();
+        assertThat(getRound(ROUND).getStandDown().getReason())
+                .isEqualTo("400 kW remain of required_kw=500" + INCOMPLETE_SEARCH);
     }
 
     /** The silent plant counts toward {@code max_kw}, so only a call of exactly the target satisfies the conditions. */
