@@ -36,11 +36,12 @@ final class AutomaticDeclines {
 
     /** Takes the pledge's state before its acknowledgement. */
     static void checkAcknowledgement(
-            Participation round, LocalPledge pledge, BlockContext block, Violations violations) {
+            Participation round, LocalPledge pledge, OrganizationModel owner, BlockContext block, Violations violations) {
         long dueMillis = Math.min(round.standDownMillis, getTimeoutMillis(round, pledge));
         if (block.getVersion().includesVersion5()
                 && block.getTimeMillis() >= dueMillis
-                && block.getTimeMillis() < pledge.window.getEndMillis()) {
+                && (block.getTimeMillis() < pledge.window.getEndMillis()
+                        || isRequiredAfterOutage(dueMillis, pledge, owner, block.getTimeMillis()))) {
             violations.add(
                     STAND_DOWN,
                     "number %d of %s was acknowledged after its decline was due",
@@ -53,21 +54,28 @@ final class AutomaticDeclines {
     static void checkDeclinedBy(
             Participation round, LocalPledge pledge, OrganizationModel owner, long timeMillis, Violations violations) {
         long dueMillis = Math.min(round.standDownMillis, getTimeoutMillis(round, pledge));
-        // An outage until the window's end excuses the owner, except for a stand-down in rules version 5.
+        // An outage until the window's end excuses the owner only before rules version 5.
         Long blockMillis = owner.blockTimesMillis.ceiling(dueMillis);
-        Long standDownBlockMillis = owner.blockTimesMillis.ceiling(round.standDownMillis);
-        boolean isStandDownRequired = round.standDownMillis < pledge.window.getEndMillis()
-                && standDownBlockMillis != null
-                && standDownBlockMillis > owner.version5Millis
-                && standDownBlockMillis <= timeMillis;
+        boolean isRequired = isRequiredAfterOutage(round.standDownMillis, pledge, owner, timeMillis)
+                || isRequiredAfterOutage(getTimeoutMillis(round, pledge), pledge, owner, timeMillis);
         if (pledge.isCommitted()
                 && !pledge.isCancelled()
                 && dueMillis <= timeMillis
-                && (isStandDownRequired
+                && (isRequired
                         || (blockMillis == null ? dueMillis : blockMillis) < pledge.window.getEndMillis())) {
             violations.add(
                     STAND_DOWN, "number %d of %s was not declined at %d", pledge.number, round.roundId, dueMillis);
         }
+    }
+
+    /** Returns whether {@code dueMillis} is before the window's end, and a block of rules version 5 reached it by {@code timeMillis}. */
+    private static boolean isRequiredAfterOutage(
+            long dueMillis, LocalPledge pledge, OrganizationModel owner, long timeMillis) {
+        Long blockMillis = owner.blockTimesMillis.ceiling(dueMillis);
+        return dueMillis < pledge.window.getEndMillis()
+                && blockMillis != null
+                && blockMillis > owner.version5Millis
+                && blockMillis <= timeMillis;
     }
 
     private static long getTimeoutMillis(Participation round, LocalPledge pledge) {

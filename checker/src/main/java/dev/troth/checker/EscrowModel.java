@@ -41,6 +41,7 @@ final class EscrowModel {
     final GrantModel grants;
     final ValidityChecker validities;
 
+    private final OrganizationModel owner;
     private final String organizationId;
     private final Map<String, Participation> participations;
     private final EffectModel effects;
@@ -48,10 +49,12 @@ final class EscrowModel {
     private final Map<String, ResourceModel> resources = new HashMap<>();
 
     EscrowModel(
+            OrganizationModel owner,
             String organizationId,
             Map<String, Participation> participations,
             EffectModel effects,
             Violations violations) {
+        this.owner = owner;
         this.effects = effects;
         this.grants = new GrantModel(violations);
         this.validities = new ValidityChecker(pledgesByName, participations, violations);
@@ -194,7 +197,7 @@ final class EscrowModel {
                     AutomaticDeclines.checkCause(
                             round, pledge, event.getEffectResponded().getCause(), block, violations);
                     if (event.getEffectResponded().getResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED) {
-                        AutomaticDeclines.checkAcknowledgement(round, pledge, block, violations);
+                        AutomaticDeclines.checkAcknowledgement(round, pledge, owner, block, violations);
                     }
                 }
                 effects.applyResponse(

@@ -67,7 +67,7 @@ final class OrganizationModel {
         this.owners = new OwnerReachabilityChecker(home.probes, retirements, violations);
         this.warningDelays = new WarningDelayChecker(violations);
         this.effects = new EffectModel(participations, violations);
-        this.escrow = new EscrowModel(id, participations, effects, violations);
+        this.escrow = new EscrowModel(this, id, participations, effects, violations);
     }
 
     void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {

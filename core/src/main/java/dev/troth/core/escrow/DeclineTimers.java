@@ -140,10 +140,10 @@ final class DeclineTimers {
     void declineIfDue(Participation round, OwnPledge pledge, BlockContext block) {
         String key = hasOwnTimer(pledge) ? getOwnTimerKey(round.getId(), pledge.getIndex()) : round.getId();
         boolean standsDown =
-                pledge.isDeclinable() && isApplicable(standDowns, standDowns.findTimer(round.getId()), round, block);
+                pledge.isDeclinable() && isApplicable(standDowns.findTimer(round.getId()), round, block);
         if (!standsDown
                 && !(isUnacknowledged(pledge)
-                        && isApplicable(acknowledgements, acknowledgements.findTimer(key), round, block))) {
+                        && isApplicable(acknowledgements.findTimer(key), round, block))) {
             return;
         }
         Effects effects = new Effects(round, round.getRemainingKw());
@@ -180,7 +180,7 @@ final class DeclineTimers {
             long maxCount,
             StoredTimers timers,
             StoredTimers.Timer timer) {
-        if (!isApplicable(timers, timer, round, block)) {
+        if (!isApplicable(timer, round, block)) {
             return TIMER_COST;
         }
 
@@ -197,16 +197,15 @@ final class DeclineTimers {
     }
 
     /**
-     * Returns whether {@code timer} is due, and not too late: after the window the plants have delivered, which a decline
-     * would deny. The agents had a stand-down's time as a warning, so they stopped then, even if this organization was down.
+     * Returns whether {@code timer} is due, and was due before the window's end. An outage changes neither: the agents had a
+     * stand-down's time as a warning, and must not deliver without an accepted acknowledgement. Before rules version 5, a
+     * block after the window declines nothing.
      */
-    private boolean isApplicable(
-            StoredTimers timers, StoredTimers.@Nullable Timer timer, Participation round, BlockContext block) {
+    private static boolean isApplicable(StoredTimers.@Nullable Timer timer, Participation round, BlockContext block) {
         if (timer == null || timer.dueMillis() > block.timeMillis()) {
             return false;
         }
-        boolean wasAnnounced = timers.equals(standDowns) && block.rules().has(Feature.CHECKED_DEADLINES);
-        return (wasAnnounced ? timer.dueMillis() : block.timeMillis())
+        return (block.rules().has(Feature.CHECKED_DEADLINES) ? timer.dueMillis() : block.timeMillis())
                 < round.getWindow().getEndMillis();
     }
 

@@ -174,6 +174,30 @@ class StandDownTest extends ContingencyScenario {
         assertThat(getPledge("east:smelter").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
     }
 
+    /** The home cancels nothing for silence in the last 30 s before the start, so only the owner's timer applies. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declinesAnUnacknowledgedEffectAfterAPauseThatOutlastsTheWindow(boolean acknowledgesLate) {
+        long returnMillis = DEADLINE + 90_000;
+        decideRound(createCappedTerms()
+                .setAcknowledgeWithinMillis(3_000)
+                .setWindow(Window.newBuilder().setStartMillis(DEADLINE + 10_000).setEndMillis(DEADLINE + 60_000)));
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:smelter", "east:hydro");
+        federation.pause("west", returnMillis);
+        federation.runUntil(returnMillis - 1_000);
+
+        if (acknowledgesLate) {
+            CommandResult result =
+                    federation.execute("west", AGENT, createResponse("west:battery", EFFECT_RESPONSE_ACKNOWLEDGED));
+            assertThat(getRefusal(result).getCode()).isEqualTo(ERROR_CODE_INVALID_STATE);
+        }
+        federation.runUntil(returnMillis + 5_000);
+
+        assertThat(getPledge("west:battery").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+        assertThat(getPledge("east:hydro").getConditionLost()).isTrue();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(400);
+    }
+
     @Test
     void refusesAnAcknowledgementInTheFirstBlockAfterAStandDown() {
         decideRound(createCappedTerms());
