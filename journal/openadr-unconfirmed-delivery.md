@@ -78,4 +78,17 @@ By the code, an expiry that was applied just before the end, but whose response 
 
 **Tests.** `declinesAnEndedEffectAfterARestartOnlyIfItsAcknowledgementHadNotExpired` also restarts after 3 days, and fails without the fix. The in-memory log had hidden the bug, because it knew the expiry of an effect that its snapshot omitted.
 
-Argued cost: one read for each such decline. The response has a receipt, so while the pledge's block is in an unreachable history store, that VEN's requests get status 503.
+Argued cost: one read for each such decline. The response has a receipt, so the read fails while the pledge's block is in an unreachable history store.
+
+## The late decline could hit another effect
+
+A model that read the previous fix found two faults. Neither was run on real processes.
+
+**Causes.** A decline names only the effect's id, which a site recovery can free for another round or window. The adapter even declined if the pledge was missing from its round. And one failed read ended the whole check, so the other declines waited and the VEN got status 503.
+
+**Fix.** The adapter declines an ended effect only if its pledge is issued in the same round and that round has the same window. From rules version 5 the request has `if_cursor`, which covers a recovery after those reads.
+`if_cursor` alone would not do: an adapter that restarts after the recovery has a current cursor and the old state file. These declines now come last, and one that fails stays due without ending the check.
+
+**Tests.** `ClientEffectLogTest.declinesNothingIfASiteRecoveryHasReusedTheIdOfAnEndedEffect`, `sendsTheFeedCursorWithTheDeclineOfAnEndedEffect` and `EventUpdateTest.servesTheVenWhileThePledgeOfAnEndedEffectIsUnreadable`.
+
+Argued cost: a second read for each such decline. While a read fails, each request of that VEN waits for the client's retries of it.

@@ -25,6 +25,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.WarningReason;
+import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
@@ -287,18 +288,43 @@ final class ClientEffectLog implements EffectLog {
     }
 
     @Override
-    public boolean readAcknowledgementExpired(CertifiedEffect effect) {
+    public boolean declineEndedEffect(CertifiedEffect effect, String reason) {
+        TrothClient unverifiedClient = client.withoutReceiptVerification();
         try {
-            return await(client.withoutReceiptVerification()
-                            .getPledge(createPledgeRequest(effect).build()))
-                    .getAcknowledgementExpired();
+            Pledge pledge =
+                    await(unverifiedClient.getPledge(createPledgeRequest(effect).build()));
+            if (pledge.getAcknowledgementExpired() || !pledge.getEffectIssued() || !hasCurrentWindow(effect)) {
+                return false;
+            }
+            // A site recovery can also fall between those reads and a retry of this request.
+            Pledge declined = await(unverifiedClient.respondToEffect(RespondToEffectRequest.newBuilder()
+                    .setEffectId(effect.id())
+                    .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                    .setReason(reason)
+                    .setIfCursor(expirySupport.supportsIfCursor() ? cursor : "")
+                    .build()));
+            responsesById.put(effect.id(), declined.getEffectResponse());
+            return true;
         } catch (ApiException e) {
-            // A site recovery may have lost the pledge.
-            if (e.getError().getCode() != ErrorCode.ERROR_CODE_NOT_FOUND) {
+            ErrorCode code = e.getError().getCode();
+            if (code != ErrorCode.ERROR_CODE_NOT_FOUND && code != ErrorCode.ERROR_CODE_INVALID_STATE) {
                 throw e;
             }
             return false;
         }
+    }
+
+    /** After a site recovery, the id of the effect's round can return with another window. */
+    private boolean hasCurrentWindow(CertifiedEffect effect) {
+        Window window = await(client.withoutReceiptVerification()
+                        .getRound(GetRoundRequest.newBuilder()
+                                .setRoundId(effect.roundId())
+                                .setLimit(1)
+                                .build()))
+                .getTerms()
+                .getWindow();
+        return truncateToSecond(window.getStartMillis()).equals(effect.start())
+                && truncateToSecond(window.getEndMillis()).equals(effect.end());
     }
 
     private static GetPledgeRequest.Builder createPledgeRequest(CertifiedEffect effect) {

@@ -82,10 +82,11 @@ interface EffectLog {
     boolean hasExpiredAcknowledgement(String effectId);
 
     /**
-     * Reads from the effect's pledge whether its acknowledgement has expired. Unlike {@link #hasExpiredAcknowledgement}, it
-     * covers an effect that is too old for a snapshot, and an expiry whose response was late or lost.
+     * Declines an effect that has ended, and returns whether it did. It does not if the acknowledgement has expired, or if a
+     * site recovery has lost the effect, whose id another may now have. It reads both from the organization, because a
+     * snapshot omits an old effect, and misses an expiry whose response was late or lost.
      */
-    boolean readAcknowledgementExpired(CertifiedEffect effect);
+    boolean declineEndedEffect(CertifiedEffect effect, String reason);
 
     /** Writes nothing if the last snapshot had this response already, unless it is an expired acknowledgement. */
     void recordResponse(String effectId, EffectResponse response, String reason);

@@ -22,6 +22,11 @@ final class ExpirySupport {
         }
     }
 
+    /** Returns whether this organization accepts {@code if_cursor}, which has the rules version of the expiry. */
+    boolean supportsIfCursor() {
+        return !homeIds.isEmpty();
+    }
+
     boolean supportsRound(String roundId, int roundRulesVersion) {
         return roundRulesVersion >= EXPIRY_RULES_VERSION
                 || (roundRulesVersion >= WARNINGS_RULES_VERSION

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -430,16 +431,30 @@ public final class VenSession {
             return;
         }
         Confirmations.DueEffects due = listDueEffects();
-        // Snapshots do not refresh the pledge of an ended effect, and omit an old one.
-        List<CertifiedEffect> effectsToDecline = due.toDecline().stream()
-                .filter(effect -> effect.end().isAfter(now) || !log.readAcknowledgementExpired(effect))
-                .toList();
-        declineEffects(effectsToDecline, ResponseReasons.UNCONFIRMED);
-        synchronized (this) {
-            confirmations.removeEffects(due.toDecline());
-            storeState();
-        }
+        Map<Boolean, List<CertifiedEffect>> effectsByIsCurrent = due.toDecline().stream()
+                .collect(Collectors.partitioningBy(effect -> effect.end().isAfter(now)));
+        List<CertifiedEffect> currentEffects = Objects.requireNonNull(effectsByIsCurrent.get(true));
+        declineEffects(currentEffects, ResponseReasons.UNCONFIRMED);
+        removeConfirmations(currentEffects);
         due.toExpire().forEach(log::expireAcknowledgement);
+        Objects.requireNonNull(effectsByIsCurrent.get(false)).forEach(this::declineEndedEffect);
+    }
+
+    /** The decline only corrects the record, so after a failure it stays due and the other work continues. */
+    private void declineEndedEffect(CertifiedEffect effect) {
+        try {
+            if (log.declineEndedEffect(effect, ResponseReasons.UNCONFIRMED)) {
+                LOGGER.error("Declined effect_id={}, because {}", effect.id(), ResponseReasons.UNCONFIRMED);
+            }
+            removeConfirmations(List.of(effect));
+        } catch (ApiException e) {
+            LOGGER.error("Cannot decline the ended effect_id={}, retrying: {}", effect.id(), e.getMessage());
+        }
+    }
+
+    private synchronized void removeConfirmations(List<CertifiedEffect> effects) {
+        confirmations.removeEffects(effects);
+        storeState();
     }
 
     private synchronized Confirmations.DueEffects listDueEffects() {

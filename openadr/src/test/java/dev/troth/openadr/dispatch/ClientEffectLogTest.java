@@ -2,6 +2,7 @@ package dev.troth.openadr.dispatch;
 
 import static dev.troth.openadr.dispatch.InMemoryEffectLog.toInstant;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.client.TrothClient;
@@ -9,11 +10,15 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.Round;
 import dev.troth.proto.TrothGrpc;
 import dev.troth.protocol.ApiErrors;
 import io.grpc.Metadata;
@@ -31,6 +36,7 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +46,12 @@ class ClientEffectLogTest {
     private static final CertifiedEffect EFFECT =
             new CertifiedEffect("own:a", "own:round", 40, toInstant(60), toInstant(120), toInstant(10), "00");
 
+    private static final Pledge ISSUED =
+            Pledge.newBuilder().setEffectIssued(true).build();
+    private static final String CURSOR = "1~7";
+
+    private final List<RespondToEffectRequest> declines = new CopyOnWriteArrayList<>();
+    private volatile Instant windowEnd = EFFECT.end();
     private volatile Instant time = EFFECT.start();
     private volatile boolean isAgent = true;
     private volatile Map<String, Pledge> pledgesByName = Map.of();
@@ -60,6 +72,9 @@ class ClientEffectLogTest {
 
         @Override
         public void respondToEffect(RespondToEffectRequest request, StreamObserver<Pledge> response) {
+            if (request.getResponse() == EFFECT_RESPONSE_DECLINED) {
+                declines.add(request);
+            }
             if (isAgent) {
                 response.onNext(Pledge.newBuilder()
                         .setId(request.getEffectId())
@@ -80,6 +95,24 @@ class ClientEffectLogTest {
             } else {
                 sendError(response, Status.NOT_FOUND, ErrorCode.ERROR_CODE_NOT_FOUND);
             }
+        }
+
+        @Override
+        public void getRound(GetRoundRequest request, StreamObserver<Round> response) {
+            Round.Builder round = Round.newBuilder().setId(request.getRoundId());
+            round.getTermsBuilder()
+                    .getWindowBuilder()
+                    .setStartMillis(EFFECT.start().toEpochMilli())
+                    .setEndMillis(windowEnd.toEpochMilli());
+            response.onNext(round.build());
+            response.onCompleted();
+        }
+
+        @Override
+        public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
+            response.onNext(
+                    ListEffectsResponse.newBuilder().setNextCursor(CURSOR).build());
+            response.onCompleted();
         }
 
         private static void sendError(StreamObserver<Pledge> response, Status status, ErrorCode code) {
@@ -142,18 +175,40 @@ class ClientEffectLogTest {
     }
 
     @Test
-    void readsTheExpiryOfAnEffectThatNoSnapshotHas() {
+    void declinesAnEndedEffectThatNoSnapshotHasUnlessItsAcknowledgementExpired() {
         pledgesByName =
-                Map.of("a", Pledge.newBuilder().setAcknowledgementExpired(true).build());
-        assertThat(log.readAcknowledgementExpired(EFFECT)).isTrue();
+                Map.of("a", ISSUED.toBuilder().setAcknowledgementExpired(true).build());
+        assertThat(log.declineEndedEffect(EFFECT, "")).isFalse();
+        assertThat(declines).isEmpty();
 
-        pledgesByName = Map.of("a", Pledge.getDefaultInstance());
-        assertThat(log.readAcknowledgementExpired(EFFECT)).isFalse();
+        pledgesByName = Map.of("a", ISSUED);
+        assertThat(log.declineEndedEffect(EFFECT, "")).isTrue();
+        assertThat(declines).hasSize(1);
     }
 
     @Test
-    void readsNoExpiryForALostPledge() {
-        assertThat(log.readAcknowledgementExpired(EFFECT)).isFalse();
+    void declinesNothingIfASiteRecoveryHasReusedTheIdOfAnEndedEffect() {
+        // The name is in another round.
+        assertThat(log.declineEndedEffect(EFFECT, "")).isFalse();
+
+        pledgesByName = Map.of("a", Pledge.getDefaultInstance());
+        assertThat(log.declineEndedEffect(EFFECT, "")).isFalse();
+
+        pledgesByName = Map.of("a", ISSUED);
+        windowEnd = toInstant(300);
+        assertThat(log.declineEndedEffect(EFFECT, "")).isFalse();
+
+        assertThat(declines).isEmpty();
+    }
+
+    @Test
+    void sendsTheFeedCursorWithTheDeclineOfAnEndedEffect() {
+        pledgesByName = Map.of("a", ISSUED);
+        var _ = log.readSnapshot(time);
+
+        assertThat(log.declineEndedEffect(EFFECT, "")).isTrue();
+
+        assertThat(declines).extracting(RespondToEffectRequest::getIfCursor).containsExactly(CURSOR);
     }
 
     @Test

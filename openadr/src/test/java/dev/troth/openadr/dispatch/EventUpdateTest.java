@@ -526,6 +526,24 @@ class EventUpdateTest {
         assertThat(log.isDeclined("a")).isEqualTo(!hasExpired);
     }
 
+    @Test
+    void servesTheVenWhileThePledgeOfAnEndedEffectIsUnreadable() {
+        log.addEffect("b", 10, 90, 150);
+        answerEvent(pollCurrentEvent(), true);
+        log.time = toInstant(100);
+        var _ = session.recordOpts(session.receiveOpts(List.of(new Opt("a", 0, false))));
+        log.time = toInstant(160);
+        log.unreadablePledgeIds.add("a");
+        log.addEffect("c", 10, 200, 260);
+
+        assertThat(session.distributeEvents()).extracting(Event::id).contains("c");
+        assertThat(log.isDeclined("a")).isFalse();
+
+        log.unreadablePledgeIds.clear();
+        pollUntil(toInstant(161));
+        assertThat(log.isDeclined("a")).isTrue();
+    }
+
     private void restartWithEffectInDoubt() throws IOException {
         log.addEffect("b", 10, 90, 150);
         Event extended = pollCurrentEvent();

@@ -35,6 +35,7 @@ final class InMemoryEffectLog implements EffectLog {
     Duration readDuration = Duration.ZERO;
     Runnable readListener = () -> {};
     final Set<String> expiredAcknowledgementIds = new HashSet<>();
+    final Set<String> unreadablePledgeIds = new HashSet<>();
     boolean supportsExpiry = true;
     boolean available = true;
     /** False as in a new {@link ClientEffectLog}, which knows of no expiry before its first snapshot. */
@@ -226,8 +227,15 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     @Override
-    public boolean readAcknowledgementExpired(CertifiedEffect effect) {
-        return expiredAcknowledgementIds.contains(effect.id());
+    public boolean declineEndedEffect(CertifiedEffect effect, String reason) {
+        if (unreadablePledgeIds.contains(effect.id())) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_UNAVAILABLE, "the history store is unreachable");
+        }
+        if (expiredAcknowledgementIds.contains(effect.id())) {
+            return false;
+        }
+        recordResponse(effect.id(), EFFECT_RESPONSE_DECLINED, reason);
+        return true;
     }
 
     private boolean isInSnapshot(String effectId) {
