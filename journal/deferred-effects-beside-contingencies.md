@@ -1,13 +1,27 @@
-# Two faults of deferred effects
+# Faults of deferred effects
 
-**Found by** a model that read the core, and shown on real processes by a model that tested its fixes. The first is open, and the second is partly fixed. The tests are in `DeferredEffectKnownIssueTest`.
+**Found by** a model that read the core, and shown on real processes by a model that tested its fixes. The last one is partly fixed. The tests are in `DeferredEffectKnownIssueTest`.
 
 ## No activation while a notice waits for standby
 
 **How it showed.** A deferred effect needed a line whose owner had just returned. A decline in the same round waited for an overdue owner of standby. The effect was issued 13.0 s after the line's acknowledgement, and 0.03 s after it without the decline.
 
-**Cause.** `ContingencyRules.decideNextEvent` skips all of `DecidedEvaluation` while `awaitsOwners` holds, and the checker's `SettlementModel` forbids an activation while a notice is due. A fix must change both, and merge the two waits in `beginWait`.
-The delay is that of the wait: at most 15 s and half of the time until the start, or 5 s inside the window.
+**Cause.** `ContingencyRules.decideNextEvent` skipped all of `DecidedEvaluation` while `awaitsOwners` held.
+
+**Fix** (blocks of rules version 5). The home activates, and probes for that, during the wait. An activated effect holds without the declined pledges and without a call, so neither the notice nor a call can cancel it.
+The history checker permits an activation before a due notice only while that notice may wait for an owner of standby.
+
+**Tests.** `activatesAnEffectWhileANoticeWaitsForAnOwnerOfStandby`, which fails without the fix, and `activatesNoEffectThatNeedsTheDeclinedPledgeWhileTheNoticeWaits`.
+
+**Cost** (argued). Such an effect can be issued up to 15 s before a stand-down or `TARGET_LOST`, which its agent then gets like the others.
+
+## A notice waited for an answer that would restore nothing
+
+**How it showed.** Only a reading found it, and a test confirmed it. The target held after a decline, and the notice still waited 15 s for an overdue owner of standby.
+
+**Cause.** The home compared two totals of the existing effects. Only the one without the answer left out the deferred effects that need a retired owner, so any call seemed to restore them.
+
+**Fix.** Both leave them out. `sendsTheNoticeWithoutAwaitingAnOwnerThatCannotRestoreAWithheldEffect` fails without that.
 
 ## `required_kw` counts an effect that cannot be issued
 

@@ -36,7 +36,11 @@ final class AutomaticDeclines {
 
     /** Takes the pledge's state before its acknowledgement. */
     static void checkAcknowledgement(
-            Participation round, LocalPledge pledge, OrganizationModel owner, BlockContext block, Violations violations) {
+            Participation round,
+            LocalPledge pledge,
+            OrganizationModel owner,
+            BlockContext block,
+            Violations violations) {
         long dueMillis = Math.min(round.standDownMillis, getTimeoutMillis(round, pledge));
         if (block.getVersion().includesVersion5()
                 && block.getTimeMillis() >= dueMillis
@@ -61,8 +65,7 @@ final class AutomaticDeclines {
         if (pledge.isCommitted()
                 && !pledge.isCancelled()
                 && dueMillis <= timeMillis
-                && (isRequired
-                        || (blockMillis == null ? dueMillis : blockMillis) < pledge.window.getEndMillis())) {
+                && (isRequired || (blockMillis == null ? dueMillis : blockMillis) < pledge.window.getEndMillis())) {
             violations.add(
                     STAND_DOWN, "number %d of %s was not declined at %d", pledge.number, round.roundId, dueMillis);
         }

@@ -535,6 +535,11 @@ final class RoundModel {
     }
 
     private void applyActivation(Activate activation, long timeMillis) {
+        if (settlement != null
+                && settlement.isNoticeDue()
+                && !(blockVersion.includesVersion5() && contingencies.awaitsStandbyOwner(home))) {
+            settlement.checkNoticeIsSent("activated an effect");
+        }
         List<HomePledge> activated = new ArrayList<>();
         for (int number : activation.getNumbersList()) {
             HomePledge pledge = findPledge(number);

@@ -43,7 +43,6 @@ final class SettlementModel {
                         .filter(Objects::nonNull)
                         .forEach(this::cancelPledge);
             case NOTICE_SENT -> applyNotice(event.getNoticeSent(), timeMillis);
-            case ACTIVATED -> checkNoticeIsSent("activated an effect");
             case APPLIED -> markUnissued(event.getApplied().getUnissuedList());
             case ACTIVATION_APPLIED -> {
                 event.getActivationApplied().getNumbersList().forEach(number -> applyActivated(number, sender));

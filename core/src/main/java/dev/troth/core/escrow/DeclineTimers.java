@@ -139,11 +139,8 @@ final class DeclineTimers {
     /** Does for one pledge what its due timers would do, which fire only after a block's commands, and within a work limit. */
     void declineIfDue(Participation round, OwnPledge pledge, BlockContext block) {
         String key = hasOwnTimer(pledge) ? getOwnTimerKey(round.getId(), pledge.getIndex()) : round.getId();
-        boolean standsDown =
-                pledge.isDeclinable() && isApplicable(standDowns.findTimer(round.getId()), round, block);
-        if (!standsDown
-                && !(isUnacknowledged(pledge)
-                        && isApplicable(acknowledgements.findTimer(key), round, block))) {
+        boolean standsDown = pledge.isDeclinable() && isApplicable(standDowns.findTimer(round.getId()), round, block);
+        if (!standsDown && !(isUnacknowledged(pledge) && isApplicable(acknowledgements.findTimer(key), round, block))) {
             return;
         }
         Effects effects = new Effects(round, round.getRemainingKw());

@@ -77,9 +77,7 @@ final class ContingencyRules {
                 && !round.getSettlement().isNoticeDue()) {
             event = RoundEvent.newBuilder().setStandbySearchEnded(StandbySearchEnded.getDefaultInstance());
         }
-        RoundEvent next = event != null
-                ? event.build()
-                : awaitsOwners ? null : new DecidedEvaluation(round, home).decideNextEvent();
+        RoundEvent next = event != null ? event.build() : decideSettlementEvent();
         if (next != null && isSearchLimited) {
             next = next.toBuilder().setStandbySearchLimited(true).build();
         }
@@ -105,7 +103,13 @@ final class ContingencyRules {
                     untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));
                 }
             }
-            return new Wait(untilMillis, PledgeSets.filter(owners, owner -> !isFresh(owner)));
+            BitSet awaitedOwners = PledgeSets.filter(owners, owner -> !isFresh(owner));
+            if (usesSearch) {
+                // untilMillis is at most the probe interval, which is also that of an activation.
+                awaitedOwners.or(
+                        new DecidedEvaluation(round, home).beginWait(probes).awaitedPeers());
+            }
+            return new Wait(untilMillis, awaitedOwners);
         }
         Wait wait = new DecidedEvaluation(round, home).beginWait(probes);
         BitSet overdueOwners = findOverdueOwners();
@@ -116,6 +120,15 @@ final class ContingencyRules {
         return new Wait(
                 untilMillis > home.nowMillis() ? Math.min(wait.untilMillis(), untilMillis) : wait.untilMillis(),
                 PledgeSets.unite(wait.awaitedPeers(), overdueOwners));
+    }
+
+    /** An effect whose condition holds without a call is neither lost nor displaced, so it need not wait with the notice. */
+    private @Nullable RoundEvent decideSettlementEvent() {
+        var evaluation = new DecidedEvaluation(round, home);
+        if (!awaitsOwners) {
+            return evaluation.decideNextEvent();
+        }
+        return usesSearch && !round.getSettlement().getDeferred().isEmpty() ? evaluation.decideActivation() : null;
     }
 
     /** Returns when time alone can lead to an event. */
@@ -195,11 +208,10 @@ final class ContingencyRules {
                     selectCall(committed, live, new BitSet(0), new BitSet(0), /* expired= */ new BitSet(0));
             long currentKw = call == null ? remainingKw : computeIssuableKw(committed, live, call);
             long answeredKw = callIfAnswered == null ? 0 : computeIssuableKw(committed, live, callIfAnswered);
-            long holdingKw = call == null ? remainingKw : computeHoldingKw(call);
             awaitsOwners = callIfAnswered != null
                     && (currentKw < terms.getTargetKw()
                             ? currentKw < answeredKw
-                            : holdingKw < computeHoldingKw(callIfAnswered))
+                            : computeHoldingKw(currentKw, call) < computeHoldingKw(answeredKw, callIfAnswered))
                     && (!mayStandDown || answeredKw >= terms.getRequiredKw());
             if (awaitsOwners) {
                 return null;
@@ -266,7 +278,7 @@ final class ContingencyRules {
         }
         long uncalledKw = committed.getTotalKw(committed.solve(live));
         if (computeIssuableKw(committed, live, /* call= */ null) < terms.getRequiredKw()
-                || computeHoldingKw(call) > uncalledKw) {
+                || computeHoldingKw(call.getRemainingKw(), call) > uncalledKw) {
             return false;
         }
         StandbyCall callIfAnswered = selectCall(committed, live, new BitSet(0), new BitSet(0));
@@ -281,9 +293,9 @@ final class ContingencyRules {
         return terms.getWindow().getStartMillis() - PARTIAL_CALL_LEAD_MILLIS;
     }
 
-    /** Returns the kW of the effects that precede {@code call} and hold after it, which includes those that it restores. */
-    private static long computeHoldingKw(StandbyCall call) {
-        return call.getRemainingKw() - sumCalledKw(call, new BitSet(0));
+    /** Returns the part of {@code totalKw}, a total after {@code call}, of the effects that precede it, restored ones included. */
+    private static long computeHoldingKw(long totalKw, @Nullable StandbyCall call) {
+        return call == null ? totalKw : totalKw - sumCalledKw(call, new BitSet(0));
     }
 
     private static long sumCalledKw(StandbyCall call, BitSet omitted) {

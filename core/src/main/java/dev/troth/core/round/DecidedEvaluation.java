@@ -84,7 +84,8 @@ final class DecidedEvaluation {
                 && !(distrustsRetiredOwners && round.isOwnerRetired(ownerIndex));
     }
 
-    private @Nullable RoundEvent decideActivation() {
+    @Nullable
+    RoundEvent decideActivation() {
         BitSet owners = findCommittedOwners();
         if (filterOwners(owners, settlement::hasApplied).isEmpty()) {
             return null;

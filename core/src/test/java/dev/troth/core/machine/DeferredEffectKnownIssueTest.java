@@ -12,6 +12,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,31 +21,59 @@ import org.junit.jupiter.api.Test;
 class DeferredEffectKnownIssueTest extends ContingencyScenario {
     private static final long RETURN_MILLIS = DEADLINE + 60_000;
 
-    /** Expected failure. */
     @Test
-    @Tag("known-issue")
-    void activatesNoEffectWhileANoticeWaitsForAnOwnerOfStandby() {
-        putResources(1_000, "home:plant", "north:plant");
-        putResource("home:line", createResourceTerms(400).setProduct("line"));
-        openRound(ROUND, createRoundTerms(800).setMaxKw(900).setStandbyKw(600));
+    void activatesAnEffectWhileANoticeWaitsForAnOwnerOfStandby() {
+        declineWhileAnOwnerOfStandbyIsPaused(createFirm("home:line", 400).setCondition(requirePledge("west:line")));
+
+        federation.runUntil(RETURN_MILLIS + 5_000);
+
+        assertThat(getPledge("home:dependent").getEffectIssued()).isTrue();
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasNoticeSent)).isFalse();
+        federation.runUntil(RETURN_MILLIS + 14_000);
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(400);
+    }
+
+    @Test
+    void activatesNoEffectThatNeedsTheDeclinedPledgeWhileTheNoticeWaits() {
+        PledgeTerms.Builder dependent = createFirm("home:line", 400);
+        dependent
+                .getConditionBuilder()
+                .getAllOfBuilder()
+                .addConditions(requirePledge("west:line"))
+                .addConditions(requirePledge("home:tripping"));
+        declineWhileAnOwnerOfStandbyIsPaused(dependent);
+
+        federation.runUntil(RETURN_MILLIS + 14_000);
+
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasActivated)).isFalse();
+        assertThat(getPledge("home:dependent").getConditionLost()).isTrue();
+    }
+
+    /** The answer of north would allow a call, but the target holds without it, and it would restore no effect. */
+    @Test
+    void sendsTheNoticeWithoutAwaitingAnOwnerThatCannotRestoreAWithheldEffect() {
+        putResources(2_000, "home:plant", "north:plant");
+        putResource("east:line", createResourceTerms(400).setProduct("line"));
+        openRound(ROUND, createRoundTerms(800).setCapKw(1_600).setStandbyKw(400));
+        submitAccepted(ROUND, "second", createFirm("home:plant", 400).setCondition(requirePledge("west:line")));
+        PledgeTerms.Builder standby =
+                PledgeTerms.newBuilder().setPricePerMwh(10).setStandby(true);
         submitAccepted(
                 ROUND,
-                "large",
-                createFirm("north:plant", 500).setPricePerMwh(10).setStandby(true));
+                "reserve",
+                createFirm("home:plant", 200).mergeFrom(standby.build()).setCondition(requirePledge("north:reserve")));
         submitAccepted(
-                ROUND, "small", createFirm("home:plant", 100).setPricePerMwh(20).setStandby(true));
-        decideWithDeferredEffect(createFirm("home:line", 400).setCondition(requirePledge("west:line")));
-        federation.runUntil(RETURN_MILLIS - 3_000);
+                ROUND,
+                "reserve",
+                createFirm("north:plant", 200).mergeFrom(standby.build()).setCondition(requirePledge("home:reserve")));
+        decideWithEffectThatNeedsEast();
+        retireEast();
         federation.pause("north", RETURN_MILLIS + 60_000);
 
-        respond(EFFECT_RESPONSE_DECLINED, "home:tripping");
-        federation.runUntil(RETURN_MILLIS + 5_000);
-        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "west:line");
-        federation.runUntil(RETURN_MILLIS + 10_000);
+        declineTrippingPlant();
 
-        assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
-        federation.runUntil(RETURN_MILLIS + 14_000);
-        assertThat(getPledge("home:dependent").getEffectIssued()).isTrue();
+        assertThat(getRound(ROUND).getAvailableStandbyKw()).isEqualTo(400);
+        assertThat(hasRoundEvent(ROUND, RoundEvent::hasNoticeSent)).isTrue();
     }
 
     @Test
@@ -83,6 +112,22 @@ class DeferredEffectKnownIssueTest extends ContingencyScenario {
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
     }
 
+    private void declineWhileAnOwnerOfStandbyIsPaused(PledgeTerms.Builder dependent) {
+        putResources(1_000, "home:plant", "north:plant");
+        putResource("home:line", createResourceTerms(400).setProduct("line"));
+        openRound(ROUND, createRoundTerms(800).setMaxKw(900).setStandbyKw(600));
+        submitAccepted(
+                ROUND,
+                "large",
+                createFirm("north:plant", 500).setPricePerMwh(10).setStandby(true));
+        submitAccepted(
+                ROUND, "small", createFirm("home:plant", 100).setPricePerMwh(20).setStandby(true));
+        decideWithDeferredEffect(dependent);
+        federation.runUntil(RETURN_MILLIS - 3_000);
+        federation.pause("north", RETURN_MILLIS + 60_000);
+        respond(EFFECT_RESPONSE_DECLINED, "home:tripping");
+    }
+
     private void retireEast() {
         federation.execute("home", ADMIN, createRetire("east"));
         federation.runFor(5_000);
@@ -97,6 +142,10 @@ class DeferredEffectKnownIssueTest extends ContingencyScenario {
         putResources(1_200, "home:plant");
         putResource("east:line", createResourceTerms(400).setProduct("line"));
         openRound(ROUND, terms);
+        decideWithEffectThatNeedsEast();
+    }
+
+    private void decideWithEffectThatNeedsEast() {
         submitAccepted(ROUND, "line", createFirm("east:line", 400));
         PledgeTerms.Builder dependent = createFirm("home:plant", 400);
         dependent
