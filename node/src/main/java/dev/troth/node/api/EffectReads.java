@@ -179,8 +179,7 @@ final class EffectReads {
         FeedPage page = FeedPage.createForUnendedEffects(
                 Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis, poll.includesLost());
         return CompletableFuture.supplyAsync(
-                        () -> page.toResponse(fillPage(page, poll.caller().getSubject(), cursor, view)
-                                .format(replica.getOrganizationId())),
+                        () -> page.toResponse(fillPage(page, poll, cursor, view).format(replica.getOrganizationId())),
                         queryExecutor)
                 .thenCompose(unended -> formerReads.filterPage(unended, page.getRemovalsByEffectId()))
                 .thenCompose(unended -> replica.read(true, queries -> {
@@ -200,7 +199,7 @@ final class EffectReads {
         return CompletableFuture.completedFuture(new FeedPage(poll.limit(), poll.includesWarnings()))
                 .thenComposeAsync(
                         page -> {
-                            FeedCursor next = fillPage(page, poll.caller().getSubject(), cursor, view);
+                            FeedCursor next = fillPage(page, poll, cursor, view);
                             return formerReads
                                     .filterPage(
                                             page.toResponse(next.format(replica.getOrganizationId())),
@@ -223,17 +222,19 @@ final class EffectReads {
     }
 
     /** Adds the earlier entries of newly granted resources, and then those from the cursor's position on. */
-    private FeedCursor fillPage(FeedPage page, String subject, FeedCursor start, FeedView view) {
+    private FeedCursor fillPage(FeedPage page, Poll poll, FeedCursor start, FeedView view) {
         // The scope of an older state can lack a resource that the cursor has caught up with.
         if (start.isAfter(view.end(), view.height())) {
             return start;
         }
         Access access = view.access();
         page.setRemovals(access.removals());
-        FeedCursor cursor = start;
+        boolean isFormerResource = access.removals().containsKey(poll.resourceId());
+        FeedCursor cursor = isFormerResource ? start : start.rewindToResumePosition();
         while (access.grantHeight() > cursor.grantHeight()) {
             long lastHeight = cursor.catchUpHeight() > 0 ? cursor.catchUpHeight() : access.grantHeight();
-            Set<String> grantedIds = grants.listResourceIds(subject, cursor.grantHeight(), lastHeight);
+            Set<String> grantedIds =
+                    grants.listResourceIds(poll.caller().getSubject(), cursor.grantHeight(), lastHeight);
             grantedIds.removeIf(resourceId -> !access.scope().contains(resourceId));
             long reached = feed.read(cursor.catchUpPosition(), cursor.position(), grantedIds, page);
             if (reached < cursor.position()) {
@@ -242,7 +243,12 @@ final class EffectReads {
             cursor = new FeedCursor(cursor.position(), lastHeight, 0, 0);
         }
         long position = feed.read(cursor.position(), view.end(), access.getResourceIds(), page);
-        return new FeedCursor(position, cursor.grantHeight(), cursor.catchUpHeight(), cursor.catchUpPosition());
+        return new FeedCursor(
+                position,
+                cursor.grantHeight(),
+                cursor.catchUpHeight(),
+                cursor.catchUpPosition(),
+                isFormerResource ? cursor.resumePosition() : position);
     }
 
     private CompletableFuture<FeedView> readView(Poll poll, boolean stale) {
@@ -291,8 +297,8 @@ final class EffectReads {
     }
 
     /**
-     * A cursor with a resource filter cannot pass an entry unread, because its request fails without the resource. Under
-     * earlier rules the group can have replicas that refuse a cursor with a grant height, so the catch-up waits.
+     * A cursor with a resource filter needs no grants: it skips entries only for a former agent, and records from where.
+     * Under earlier rules the group can have replicas that refuse a cursor with a grant height, so the catch-up waits.
      */
     private long getGrantHeight(Poll poll) {
         ChainState chain = replica.getHistory().getChainState();

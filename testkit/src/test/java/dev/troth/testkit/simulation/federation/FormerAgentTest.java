@@ -19,11 +19,14 @@ import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Window;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +117,70 @@ class FormerAgentTest extends AgentScenario {
         assertRefused(getReplica(1), readResourceFeed(""), ERROR_CODE_PERMISSION_DENIED);
     }
 
+    @Test
+    void agentThatIsListedAgainGetsTheSkippedEffectsAndNoEarlierOne() {
+        String listedCursor = call(getReplica(1), readResourceFeed("")).getNextCursor();
+        setAgents("battery", SECOND);
+        commitPledges("battery", "later");
+        ListEffectsResponse skipped = call(getReplica(1), readResourceFeed(listedCursor));
+        commitPledges("battery", "last");
+        var poll = send(getReplica(2), readResourceFeed(skipped.getNextCursor(), Duration.ofSeconds(60)));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(skipped.getEffectsList()).isEmpty();
+        assertThat(poll).isNotDone();
+
+        setAgents("battery", FIRST);
+
+        ListEffectsResponse page = await(poll);
+        assertThat(page.getEffectsList()).extracting(Effect::getId).containsExactly("org-2:later", "org-2:last");
+        assertThat(call(getReplica(1), readResourceFeed(page.getNextCursor())).getEffectsList())
+                .isEmpty();
+        assertThat(readFeed(FIRST, cursor).getEffectsList())
+                .extracting(Effect::getId)
+                .contains("org-2:later", "org-2:last");
+    }
+
+    @Test
+    void unansweredEffectIsNotLostToAFirstPollAfterTheRemoval() {
+        setAgents("battery", SECOND);
+        ListEffectsResponse page = call(getReplica(1), readResourceFeed(""));
+        assertThat(page.getEffectsList()).extracting(Effect::getId).containsExactly("org-2:running");
+
+        setAgents("battery", FIRST);
+        checkpointAndRestart();
+
+        assertThat(call(getReplica(2), readResourceFeed(page.getNextCursor())).getEffectsList())
+                .extracting(Effect::getId)
+                .containsExactly("org-2:running", "org-2:unanswered");
+    }
+
+    @Test
+    void agentOfARecreatedResourceGetsTheSkippedEffects() {
+        String listedCursor = call(getReplica(1), readResourceFeed("")).getNextCursor();
+        setAgents("battery", SECOND);
+        commitPledges("battery", "later");
+        Stream.of("running", "unanswered", "later").forEach(name -> respond(ADMIN, name, EFFECT_RESPONSE_DECLINED));
+        var deletion = DeleteResourceRequest.newBuilder()
+                .setName("battery")
+                .setIfVersion(2)
+                .build();
+        call(getReplica(0), service -> service.deleteResource(ADMIN, deletion));
+        String filteredCursor =
+                call(getReplica(1), readResourceFeed(listedCursor)).getNextCursor();
+        String unfilteredCursor = readFeed(FIRST, cursor).getNextCursor();
+
+        var terms = ResourceTerms.newBuilder().setCapacityKw(1_000).addAgents(FIRST.getSubject());
+        call(getReplica(0), putResource("battery", terms, 3));
+
+        for (ListEffectsResponse page :
+                List.of(call(getReplica(1), readResourceFeed(filteredCursor)), readFeed(FIRST, unfilteredCursor))) {
+            assertThat(page.getEffectsList()).extracting(Effect::getId).contains("org-2:later");
+            assertThat(page.getNoticesList())
+                    .extracting(EffectNotice::getEffectId)
+                    .contains("org-2:later");
+        }
+    }
+
     private void respond(Caller caller, String name, EffectResponse response) {
         var request = RespondToEffectRequest.newBuilder()
                 .setEffectId("org-2:" + name)
@@ -123,9 +190,15 @@ class FormerAgentTest extends AgentScenario {
     }
 
     private static Function<TrothService, CompletableFuture<ListEffectsResponse>> readResourceFeed(String after) {
+        return readResourceFeed(after, Duration.ZERO);
+    }
+
+    private static Function<TrothService, CompletableFuture<ListEffectsResponse>> readResourceFeed(
+            String after, Duration wait) {
         var request = ListEffectsRequest.newBuilder()
                 .setResource("org-2:battery")
                 .setAfter(after)
+                .setWaitMillis(wait.toMillis())
                 .build();
         return service -> service.listEffects(FIRST, request);
     }
