@@ -31,3 +31,18 @@ replicas' warm-up too, the filtered case lost 0 of 65. A submitted continuation 
 The probe's own effect still waits in that queue, for up to 1.2 s.
 
 The cost: with all 10,000 readers at one replica, the last gets an update after 5 s. The rate is fixed, and not derived from the cores.
+
+## An attempt: 10,000 polls a second
+
+Three replicas without a warm-up and a Java client shared 3 cores of a host with a load average of about 100. All polls used one token and one replica, over 20 connections. Of the first case's 10,000 polls, 6,148 got the update;
+the others probably exceeded the token's share of the pool. The second case had 6,000 readers.
+
+| Case | Measure | 2,000 a second | 10,000 a second |
+| --- | --- | --- | --- |
+| One update, three times | Last reader, s | 3.2, 3.0, 3.0 | 1.2, 0.9, 0.7 |
+| | Slowest write, ms | 57, 79, 61 | 62, 58, 40 |
+| Up to 14 rounds a second, twice for 10 s | Responses | 19,989, 20,028 | 18,813, 28,538 |
+| | Median write, ms | 40, 21 | 59, 37 |
+
+The higher rate shortens the delay of a single update. Under sustained updates these cores never reached it, so it no longer bounded the cost, and writes were slower. It was not kept.
+A rate that follows the idle CPU time might serve both cases, and was not built.
