@@ -37,5 +37,7 @@ It also compares without a due notice, because the retirement can follow the dec
 
 **Cost** (argued). Two more fixed points for each candidate call, only in a round with both a deferred effect and a retired owner.
 
-**Still open.** `remaining_kw` and `max_kw` count the effect, so a round that does not stand down sends no `TARGET_LOST`: `countsADeferredEffectThatNeedsARetiredOwnerTowardRemainingKw`, an expected failure.
+**Still open.** `remaining_kw` and `max_kw` count the effect, so a round that does not stand down sends no `TARGET_LOST`: `countsADeferredEffectThatNeedsARetiredOwnerTowardRemainingKw` and `countsADeferredEffectThatNeedsARetiredOwnerTowardMaxKw`, both expected failures.
+A lower `remaining_kw` was designed and not built. The activation after the window would count the effect again, and owners reject a rise in a round without standby, so the home must store its last total. A retirement must also make a notice due.
+`max_kw` can omit the effect only if no call can replace its support.
 A notice that names it as lost was not tried, for the [reasons against cancelling it](deferred-effect-on-a-retired-owner.md).

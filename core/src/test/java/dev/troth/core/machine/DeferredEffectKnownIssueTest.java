@@ -112,6 +112,28 @@ class DeferredEffectKnownIssueTest extends ContingencyScenario {
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
     }
 
+    /** Expected failure: 900 kW would act after the call, which is within {@code max_kw}. */
+    @Test
+    @Tag("known-issue")
+    void countsADeferredEffectThatNeedsARetiredOwnerTowardMaxKw() {
+        putResources(1_700, "home:plant");
+        putResource("east:line", createResourceTerms(400).setProduct("line"));
+        openRound(ROUND, createRoundTerms(800).setMaxKw(1_200).setStandbyKw(500));
+        submitAccepted(
+                ROUND,
+                "reserve",
+                createFirm("home:plant", 500).setPricePerMwh(10).setStandby(true));
+        decideWithEffectThatNeedsEast();
+        retireEast();
+
+        declineTrippingPlant();
+        federation.runUntil(WINDOW_START);
+
+        assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
+        assertThat(getRound(ROUND).getAvailableStandbyKw()).isEqualTo(500);
+    }
+
     private void declineWhileAnOwnerOfStandbyIsPaused(PledgeTerms.Builder dependent) {
         putResources(1_000, "home:plant", "north:plant");
         putResource("home:line", createResourceTerms(400).setProduct("line"));
