@@ -233,13 +233,16 @@ final class OrganizationClient {
     }
 
     private void respondToEffect(Effect effect) {
-        var request = RespondToEffectRequest.newBuilder()
+        var builder = RespondToEffectRequest.newBuilder()
                 .setEffectId(effect.getId())
-                .setResponse(
-                        choices.drawChance(0.3)
-                                ? EffectResponse.EFFECT_RESPONSE_DECLINED
-                                : EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
-                .build();
+                .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        if (choices.drawChance(0.3)) {
+            builder.setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED);
+        } else if (choices.drawChance(0.4)) {
+            // It is never renewed. An organization that lacks rules version 5 refuses it.
+            builder.setValidForMillis(choices.drawDuration(20, 5_000).toMillis());
+        }
+        var request = builder.build();
         send(service -> service.respondToEffect(AGENT, request), reply -> reply.ifSuccess(this::recordPledge));
     }
 
