@@ -4,8 +4,9 @@ A model that read the tests found that both ran only by hand, so a change could 
 
 They had been left out for their time, and the manual's examples raced deadlines of 15 and 30 s.
 
-- `ManualTest` now runs by default, with block time [frozen](tests-that-race-deadlines.md) from each `troth open` to its `troth watch`. The demo stays optional,
-  because it starts its own cluster and needs real deadlines.
+- `ManualTest` now runs by default, with block time [frozen](tests-that-race-deadlines.md) from each `troth open` to its `troth watch`.
+- `DemoTest` runs the demo's scenarios on nine processes, and freezes block time from each scenario's heading until its pledges are accepted. The demo had also waited only
+  one pledging period, at least 5 s, for a deferred or called effect; it now waits for the clients' timeout of 2 minutes. The command `troth demo` stays optional, because it starts its own cluster with real deadlines.
 - `PromiseCheckTest` records 25 s of the promise check's workload on nine processes, with kills, pauses of whole organizations and erased disks, and runs every check.
   It does not plant errors: a short run lacks the rare events that some of them alter.
 - `ReleasedDataTest` and `ReleasedBackupTest` already open what each release stored. The live upgrade check needs a build of the old release, and stays outside.

@@ -49,6 +49,7 @@ import java.util.stream.Stream;
 final class Demo implements AutoCloseable {
     private static final Duration PLEDGING_PERIOD = Duration.ofSeconds(5);
     private static final Duration WINDOW_LENGTH = Duration.ofHours(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int REGISTRATION_BATCH_SIZE = 200;
 
     private final PrintWriter out;
@@ -72,7 +73,7 @@ final class Demo implements AutoCloseable {
                             .setOrganization(organization.id())
                             .setToken(organization.adminToken())
                             .setFederation(federation)
-                            .setTimeout(Duration.ofMinutes(2))
+                            .setTimeout(TIMEOUT)
                             .build());
         }
         this.organizationIds = List.copyOf(clients.keySet());
@@ -271,7 +272,7 @@ final class Demo implements AutoCloseable {
     /** Reads every feed to its end. A deferred effect arrives after the outcome, so a sum below the expected waits. */
     private long sumEffectsKw(String roundId, long expectedKw) {
         Map<TrothClient, String> cursors = new HashMap<>();
-        Instant timeoutAt = Instant.now().plus(pledgingPeriod);
+        Instant timeoutAt = Instant.now().plus(TIMEOUT);
         long totalKw = 0;
         List<Effect> effects;
         do {
