@@ -48,6 +48,7 @@ final class OrganizationModel {
     long version5Millis = Long.MAX_VALUE;
 
     private final OwnerReachabilityChecker owners;
+    private final HomeReachabilityChecker homes;
     private final WarningDelayChecker warningDelays;
     private final Set<String> faultyIds;
     private final Violations violations;
@@ -65,6 +66,7 @@ final class OrganizationModel {
         this.retirements = new RetirementModel(id, violations);
         this.home = new HomeModel(id, violations);
         this.owners = new OwnerReachabilityChecker(home.probes, retirements, violations);
+        this.homes = new HomeReachabilityChecker(id, home.probes, violations);
         this.warningDelays = new WarningDelayChecker(violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(this, id, participations, effects, violations);
@@ -109,6 +111,7 @@ final class OrganizationModel {
             delayedNoticeRounds.removeIf(round -> !round.hasDelayedNotice());
             new GrantMessageChecker(id, context, violations).check(events);
             retirements.endBlock(context);
+            homes.endBlock(context);
             warningDelays.endBlock(context);
         }
         if (context.getVersion().includesVersion5()) {
@@ -223,6 +226,7 @@ final class OrganizationModel {
                 violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
             }
             participation.outcome = event.getOutcomeApplied();
+            homes.addRound(participation);
             if (participation.isAbandoned()) {
                 retirements.checkAbandonment(roundId);
             }
@@ -248,6 +252,7 @@ final class OrganizationModel {
         } else if (event.hasConditionalKwReceived() || event.hasUnconditionalKwCancelled()) {
             participation.uncertainKw += event.getConditionalKwReceived() + event.getUnconditionalKwCancelled();
         } else if (event.hasHomeReachabilityChanged()) {
+            homes.postponeScan(block);
             participation.homeUnreachable = !event.getHomeReachabilityChanged().getReachable();
             if (participation.homeUnreachable != home.probes.isUnreachable(Identifiers.getOrganizationId(roundId))) {
                 violations.add(
