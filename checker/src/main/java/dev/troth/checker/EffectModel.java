@@ -48,15 +48,15 @@ final class EffectModel {
         this.violations = violations;
     }
 
-    void applyResolved(LocalPledge pledge, long height) {
+    void applyResolved(LocalPledge pledge, BlockContext block) {
         Participation round = participations.get(pledge.roundId);
         if (round != null && pledge.isCommitted()) {
             round.committed.add(pledge);
             if (pledge.deferred && !round.abandonedBy.isEmpty()) {
-                round.updateWarningReasons(height);
+                round.updateWarningReasons(block);
             }
             if (pledge.isCancelled()) {
-                requireNotice(pledge, NOTICE_REASON_DECLINED, height);
+                requireNotice(pledge, NOTICE_REASON_DECLINED, block.getHeight());
             }
         }
     }
@@ -97,7 +97,7 @@ final class EffectModel {
             violations.add(Check.STAND_DOWN, "the effect of %s was issued after its round had stood down", pledgeId);
         }
         if (round != null && (pledge.retained || !round.abandonedBy.isEmpty())) {
-            round.updateWarningReasons(block.getHeight());
+            round.updateWarningReasons(block);
         }
         if (round != null && round.missesTarget()) {
             changedRounds.add(round);

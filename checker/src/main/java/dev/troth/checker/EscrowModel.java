@@ -168,7 +168,7 @@ final class EscrowModel {
                 if (pledge.disposition == Disposition.DISPOSITION_STANDBY) {
                     endStandby(name, pledge, event.getResolved(), block);
                 } else {
-                    applyResolved(name, pledge, event.getResolved(), block.getHeight());
+                    applyResolved(name, pledge, event.getResolved(), block);
                 }
             }
             case EFFECT_ISSUED -> effects.applyIssued(getId(name), pledge, event.getEffectIssued(), block);
@@ -380,7 +380,7 @@ final class EscrowModel {
         }
     }
 
-    private void applyResolved(String name, LocalPledge pledge, PledgeResolved resolved, long height) {
+    private void applyResolved(String name, LocalPledge pledge, PledgeResolved resolved, BlockContext block) {
         if (pledge.isResolved()) {
             violations.add(EXACTLY_ONCE, "pledge %s was resolved twice", getId(name));
             return;
@@ -427,7 +427,7 @@ final class EscrowModel {
         } else if (!pledge.isCancelled()) {
             claim(name, pledge, keptKw);
         }
-        effects.applyResolved(pledge, height);
+        effects.applyResolved(pledge, block);
     }
 
     private void endStandby(String name, LocalPledge pledge, PledgeResolved resolved, BlockContext block)
@@ -442,7 +442,7 @@ final class EscrowModel {
         if (!pledge.isCancelled()) {
             claim(name, pledge, pledge.committedKw);
         }
-        effects.applyResolved(pledge, block.getHeight());
+        effects.applyResolved(pledge, block);
     }
 
     /** A decline before the outcome turns a hold or a lock into a commitment, which nothing releases. */

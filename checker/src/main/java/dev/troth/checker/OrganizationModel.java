@@ -107,7 +107,10 @@ final class OrganizationModel {
         if (context.getVersion().includesVersion4()) {
             escrow.grants.endBlock();
             home.probes.endBlock(context);
-            delayedNoticeRounds.forEach(RoundModel::checkDelayedNotice);
+            // A block behind a stall fires no timer of a notice that waits.
+            if (!context.behindStall) {
+                delayedNoticeRounds.forEach(RoundModel::checkDelayedNotice);
+            }
             delayedNoticeRounds.removeIf(round -> !round.hasDelayedNotice());
             new GrantMessageChecker(id, context, violations).check(events);
             retirements.endBlock(context);
@@ -235,20 +238,20 @@ final class OrganizationModel {
             if (block.getVersion().includesVersion5() && participation.version.includesVersion2()) {
                 participation.abandonmentHeights.put(event.getAbandonedBy(), block.getHeight());
             }
-            participation.updateWarningReasons(block.getHeight());
+            participation.updateWarningReasons(block);
         } else if (event.hasStandDownReceived()) {
             StandDown order = event.getStandDownReceived();
             participation.standDown = order;
             long dueMillis = Math.max(
                     block.getTimeMillis(), order.getAtMillis() == order.getOrderedAtMillis() ? 0 : order.getAtMillis());
             participation.standDownMillis = Math.min(participation.standDownMillis, dueMillis);
-            participation.updateWarningReasons(block.getHeight());
+            participation.updateWarningReasons(block);
         } else if (event.hasClosingObserved()) {
             participation.closed = true;
         } else if (event.hasNoticeReceived()) {
             participation.loggedRemainingKw = event.getNoticeReceived().getRemainingKw();
         } else if (event.hasWarningReceived()) {
-            participation.applyWarning(event.getWarningReceived(), block.getHeight());
+            participation.applyWarning(event.getWarningReceived(), block);
         } else if (event.hasConditionalKwReceived() || event.hasUnconditionalKwCancelled()) {
             participation.uncertainKw += event.getConditionalKwReceived() + event.getUnconditionalKwCancelled();
         } else if (event.hasHomeReachabilityChanged()) {
@@ -262,7 +265,7 @@ final class OrganizationModel {
                         !participation.homeUnreachable,
                         roundId);
             }
-            participation.updateWarningReasons(block.getHeight());
+            participation.updateWarningReasons(block);
         }
         if (participation != null) {
             participation.abandonment.applyEvent(participation, event, block, violations);

@@ -73,15 +73,17 @@ final class Participation {
         this.termsHash = version.includesVersion2() ? RoundHashes.hashTerms(roundId, terms) : ByteString.EMPTY;
     }
 
-    void applyWarning(Warning warning, long height) {
+    void applyWarning(Warning warning, BlockContext block) {
         warnings.add(warning);
         Status.applyWarning(warning, statuses);
-        updateWarningReasons(height);
+        updateWarningReasons(block);
     }
 
-    /** Records each reason that the feed must give for a live effect from {@code height} on. */
-    void updateWarningReasons(long height) {
-        if (standDown != null && standDown.getAtMillis() == standDown.getOrderedAtMillis()) {
+    /** Records each reason that the feed must give for a live effect from {@code block} on. */
+    void updateWarningReasons(BlockContext block) {
+        boolean isLate = block.getVersion().includesVersion5()
+                && block.getTimeMillis() >= terms.getWindow().getEndMillis();
+        if (standDown != null && standDown.getAtMillis() == standDown.getOrderedAtMillis() && !isLate) {
             return;
         }
         Warning warning = warnings.isEmpty() ? Warning.getDefaultInstance() : warnings.getLast();
@@ -107,7 +109,8 @@ final class Participation {
                 reason = WarningReason.WARNING_REASON_HOME_UNREACHABLE;
             }
             pledge.setWarning(
-                    new LocalPledge.FeedWarning(reason, standDown == null ? 0 : standDown.getAtMillis()), height);
+                    new LocalPledge.FeedWarning(reason, standDown == null ? 0 : standDown.getAtMillis()),
+                    block.getHeight());
         }
         if (!warnings.isEmpty()) {
             long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();

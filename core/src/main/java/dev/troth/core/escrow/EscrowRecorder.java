@@ -151,7 +151,7 @@ final class EscrowRecorder {
         if (!round.getWarningState().equals(previousWarnings) || wasWarningOutdated != round.isWarningOutdated()) {
             round.getPledges().runWithoutCachingPages(() -> {
                 round.getPledges().listPledges().forEach(pledge -> recordOutdatedWarning(round, pledge));
-                output.warnings().addAll(round.getWarningState().listChanges(round, previousWarnings));
+                output.warnings().addAll(round.getWarningState().listChanges(round, previousWarnings, log));
             });
         }
         messages.sendDeclines(round, delayedDeclines);
@@ -176,10 +176,10 @@ final class EscrowRecorder {
         }
         if (!round.getAbandonedBy().isEmpty()
                 && decision.participationEvents().stream().anyMatch(ParticipationEvent::hasOutcomeApplied)) {
-            output.warnings().addAll(round.getWarningState().listChanges(round, WarningState.NONE));
+            output.warnings().addAll(round.getWarningState().listChanges(round, WarningState.NONE, log));
         }
         if (round.getTerms().getStandbyKw() != 0) {
-            output.warnings().addAll(round.getWarningState().listForCall(round, decision.pledgeChanges()));
+            output.warnings().addAll(round.getWarningState().listForCall(round, decision.pledgeChanges(), log));
         }
         for (ParticipationEvent event : decision.participationEvents()) {
             messages.sendMessages(round, event, log.getTimeMillis());

@@ -8,8 +8,10 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_STAND_DOWN;
 import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
 
+import dev.troth.core.actor.EventLog;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.WarningUpdates;
 import dev.troth.core.view.IssuedWarning;
 import dev.troth.proto.EffectWarning;
@@ -38,9 +40,11 @@ record WarningState(
     private static final int MAX_LISTED_ORGANIZATION_COUNT = 8;
 
     /** Returns an entry for each live effect whose reason, stand-down or organizations differ from {@code previous}. */
-    List<IssuedWarning> listChanges(Participation round, WarningState previous) {
-        if (round.getStandDownMillis() == 0) {
-            // Every effect gets a notice at once.
+    List<IssuedWarning> listChanges(Participation round, WarningState previous, EventLog log) {
+        boolean isLate = log.getRules().has(Feature.CHECKED_DEADLINES)
+                && log.getTimeMillis() >= round.getWindow().getEndMillis();
+        if (round.getStandDownMillis() == 0 && !isLate) {
+            // An immediate stand-down gives every effect a notice at once, unless it arrives after the window.
             return List.of();
         }
         EffectWarning.Builder shared = EffectWarning.newBuilder()
@@ -88,7 +92,7 @@ record WarningState(
     }
 
     /** Returns the entries that are in force for the effects that a call has just issued. */
-    List<IssuedWarning> listForCall(Participation round, List<PledgeChange> changes) {
+    List<IssuedWarning> listForCall(Participation round, List<PledgeChange> changes, EventLog log) {
         Set<String> calledNames = changes.stream()
                 .filter(change -> change.event() instanceof PledgeEvent.Issued
                         && change.pledge().isSet(PledgeField.RETAINED))
@@ -96,7 +100,7 @@ record WarningState(
                 .collect(Collectors.toSet());
         return calledNames.isEmpty()
                 ? List.of()
-                : listChanges(round, NONE).stream()
+                : listChanges(round, NONE, log).stream()
                         .filter(entry -> calledNames.contains(entry.pledgeName()))
                         .toList();
     }

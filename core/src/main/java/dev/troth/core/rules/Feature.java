@@ -184,7 +184,7 @@ public enum Feature {
     UNTHROTTLED_ACKNOWLEDGEMENTS(5),
     /** An owner probes a home more often over a slow link, whose longer timeout would delay the detection of an outage. */
     SLOW_LINK_PROBES(5),
-    /** A response follows its effect's due timers, and an outage until the window's end skips no stand-down. */
+    /** A response follows its effect's due timers, and an outage until the window's end skips no stand-down or warning. */
     CHECKED_DEADLINES(5),
     /** A default audience omits the members that are not known to have warnings. */
     MINIMUM_ROUND_VERSION(5),

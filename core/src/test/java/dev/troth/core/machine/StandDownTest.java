@@ -89,6 +89,22 @@ class StandDownTest extends ContingencyScenario {
     }
 
     @Test
+    void updatesTheWarningsOfAnOwnerThatGetsAnImmediateOrderOnlyAfterTheWindow() {
+        decideRound(createCappedTerms());
+        acknowledgeCommitted();
+        federation.runUntil(WINDOW_START);
+        federation.pause("west", WINDOW_START + HOUR + 1_000);
+        federation.runFor(60_000);
+
+        assertThat(endRound(0).getMessage()).isEmpty();
+        federation.runUntil(WINDOW_START + HOUR + 60_000);
+
+        assertThat(getPledge("west:battery").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_ACKNOWLEDGED);
+        assertThat(federation.getOrganization("west").warnings.getLast().getStandDownAtMillis())
+                .isEqualTo(getRound(ROUND).getStandDown().getAtMillis());
+    }
+
+    @Test
     void endsOnlyAFinalizedRoundAndOnlyEarlier() {
         openRound("home:open", createRoundTerms(1));
         assertThat(getRefusal(federation.execute("home", OPERATOR, createEnd("home:open", 0)))
