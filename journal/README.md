@@ -47,14 +47,15 @@
 [deferred-effect-waits-for-its-owner](deferred-effect-waits-for-its-owner.md),
 [deferred-effect-waits-for-unrelated-organization](deferred-effect-waits-for-unrelated-organization.md),
 [deferred-effects-beside-contingencies](deferred-effects-beside-contingencies.md), [detection-on-a-slow-link](detection-on-a-slow-link.md),
-[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md), [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md),
-[effects-overstated-remaining-power](effects-overstated-remaining-power.md), [former-agent-never-told-to-stop](former-agent-never-told-to-stop.md),
-[healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md), [home-delays-its-own-notice](home-delays-its-own-notice.md),
-[last-message-can-be-lost](last-message-can-be-lost.md), [moved-stand-down-is-erased](moved-stand-down-is-erased.md),
-[no-warning-while-an-early-notice-waits](no-warning-while-an-early-notice-waits.md), [outage-after-a-stand-down](outage-after-a-stand-down.md),
-[outage-leaves-pledges](outage-leaves-pledges.md), [responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md),
-[stall-outlasts-window](stall-outlasts-window.md), [unreachable-owners](unreachable-owners.md), [warning-ahead-of-its-notice](warning-ahead-of-its-notice.md),
-[warning-between-two-calls](warning-between-two-calls.md), [warnings-by-default](warnings-by-default.md)
+[effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md),
+[effects-after-a-recorded-decline](effects-after-a-recorded-decline.md), [effects-overstated-remaining-power](effects-overstated-remaining-power.md),
+[former-agent-never-told-to-stop](former-agent-never-told-to-stop.md), [healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md),
+[home-delays-its-own-notice](home-delays-its-own-notice.md), [last-message-can-be-lost](last-message-can-be-lost.md),
+[moved-stand-down-is-erased](moved-stand-down-is-erased.md), [no-warning-while-an-early-notice-waits](no-warning-while-an-early-notice-waits.md),
+[outage-after-a-stand-down](outage-after-a-stand-down.md), [outage-leaves-pledges](outage-leaves-pledges.md),
+[responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
+[unreachable-owners](unreachable-owners.md), [warning-after-a-late-stand-down](warning-after-a-late-stand-down.md),
+[warning-ahead-of-its-notice](warning-ahead-of-its-notice.md), [warning-between-two-calls](warning-between-two-calls.md), [warnings-by-default](warnings-by-default.md)
 
 ## Replication
 
@@ -95,19 +96,21 @@
 
 ## Membership and disk declarations
 
-[abandoned-key-set-spreads](abandoned-key-set-spreads.md), [add-accepts-recreated-replica](add-accepts-recreated-replica.md), [add-ignores-replaces](add-ignores-replaces.md),
-[copied-cluster-directory](copied-cluster-directory.md), [corrected-address-stops-replica](corrected-address-stops-replica.md), [damaged-owner-file](damaged-owner-file.md),
+[abandoned-key-set-spreads](abandoned-key-set-spreads.md), [add-accepts-recreated-replica](add-accepts-recreated-replica.md),
+[add-ignores-replaces](add-ignores-replaces.md), [copied-cluster-directory](copied-cluster-directory.md),
+[corrected-address-stops-replica](corrected-address-stops-replica.md), [damaged-owner-file](damaged-owner-file.md),
 [declaration-beside-a-silent-peer](declaration-beside-a-silent-peer.md), [declaration-beside-a-survivor](declaration-beside-a-survivor.md),
 [declaration-disk-error](declaration-disk-error.md), [declaration-of-a-cut-log](declaration-of-a-cut-log.md),
 [first-launch-record-ignores-home](first-launch-record-ignores-home.md), [lost-log-halt](lost-log-halt.md), [malformed-member-address](malformed-member-address.md),
 [peer-refuses-readded-replicas](peer-refuses-readded-replicas.md), [removal-before-blocks-are-copied](removal-before-blocks-are-copied.md),
 [replacement-crash](replacement-crash.md), [replayed-declaration](replayed-declaration.md), [replica-ignores-returned-members](replica-ignores-returned-members.md),
 [replica-recovery](replica-recovery.md), [restart-beside-a-dead-member](restart-beside-a-dead-member.md),
-[returned-host-stops-recovered-site](returned-host-stops-recovered-site.md), [rollback-halt-after-restart](rollback-halt-after-restart.md),
-[rollback-with-equal-message-count](rollback-with-equal-message-count.md), [second-first-start](second-first-start.md),
-[shared-membership-directory](shared-membership-directory.md), [site-recovery-waits-for-removed-replica](site-recovery-waits-for-removed-replica.md),
-[snapshot-beside-a-removed-dead-member](snapshot-beside-a-removed-dead-member.md), [stale-groups](stale-groups.md),
-[unfilled-disk-counted-as-kept](unfilled-disk-counted-as-kept.md), [unlogged-declaration](unlogged-declaration.md), [unused-first-start-permit](unused-first-start-permit.md)
+[retired-peer-halts-recovered-site](retired-peer-halts-recovered-site.md), [returned-host-stops-recovered-site](returned-host-stops-recovered-site.md),
+[rollback-halt-after-restart](rollback-halt-after-restart.md), [rollback-with-equal-message-count](rollback-with-equal-message-count.md),
+[second-first-start](second-first-start.md), [shared-membership-directory](shared-membership-directory.md),
+[site-recovery-waits-for-removed-replica](site-recovery-waits-for-removed-replica.md), [snapshot-beside-a-removed-dead-member](snapshot-beside-a-removed-dead-member.md),
+[stale-groups](stale-groups.md), [unfilled-disk-counted-as-kept](unfilled-disk-counted-as-kept.md), [unlogged-declaration](unlogged-declaration.md),
+[unused-first-start-permit](unused-first-start-permit.md)
 
 ## Clocks
 
@@ -261,7 +264,8 @@
 [load-generator](load-generator.md), [model-checking](model-checking.md), [planted-bugs-older-java](planted-bugs-older-java.md), [promise-check](promise-check.md),
 [promise-check-ignores-answer-lifetime](promise-check-ignores-answer-lifetime.md), [promise-check-verdict](promise-check-verdict.md),
 [rejected-random-histories](rejected-random-histories.md), [simulation](simulation.md), [tests-that-race-deadlines](tests-that-race-deadlines.md),
-[unpinned-rules-version-2](unpinned-rules-version-2.md), [upgrade-check-compares-wording](upgrade-check-compares-wording.md), [version-2-oracles](version-2-oracles.md)
+[unpinned-rules-version-2](unpinned-rules-version-2.md), [unreported-unreachable-home](unreported-unreachable-home.md),
+[upgrade-check-compares-wording](upgrade-check-compares-wording.md), [version-2-oracles](version-2-oracles.md)
 
 ## Releases, operations and reviews
 
