@@ -16,3 +16,20 @@ One that has not counts all, because the check of a disk declaration needs the h
 **Test.** `SiteRecoveryTest.servesBesideALostHostThatStartsAgainWithManyAbandonedBlocks`.
 
 **Cost.** One field in the report.
+
+## After a restart of the group
+
+**Found by** a model that read the code. A model that tested site recovery confirmed it on processes.
+
+**Symptom.** All members started together, one of them on a lost host with 423 blocks. The recovered log had 34. A member that had heard the lost host never joined, even after that host had stopped.
+It refused `declare-disk-intact`, and advised declaring the abandoned disk first.
+
+**Cause.** The recovery handshake requires a log that has every certified block of every answer, and counted the abandoned blocks.
+
+**Fix.** An answer's certified height does not count if a site recovery lies between its term and the last entry of the most recent log. That log has every earlier block that was not abandoned.
+The lost host then counts like one with fewer blocks.
+
+**Test.** `SiteRecoveryTest.servesAfterAGroupRestartBesideALostHostWithMoreBlocks`.
+
+**What remains** (by reading). The height still counts if the disk is a restored backup, which has no term, or was lost between two recoveries from one state. If the lost host halts or stops before a member has heard it, that member
+waits for it or for a declaration, as beside any dead replica.

@@ -251,11 +251,15 @@ final class Recovery {
         return latestKeySet;
     }
 
+    /** Omits an answer from before a site recovery that a log has continued: its blocks are in that log, or were abandoned. */
     long getCertifiedHeight() {
-        return getStates().values().stream()
+        int lastLogTerm = findLatestState().getLastLogTerm();
+        return answers.values().stream()
+                // A restored backup has no term, and may have blocks from after the recovery.
+                .filter(answer ->
+                        answer.getTerm() == 0 || !GroupMember.hasSiteRecoveryBetween(answer.getTerm(), lastLogTerm))
                 .mapToLong(RaftReplicaState::getCertifiedHeight)
-                .max()
-                .orElseThrow();
+                .reduce(ownState.getCertifiedHeight(), Math::max);
     }
 
     /** Returns a position that covers every entry that the answers show to be committed. */

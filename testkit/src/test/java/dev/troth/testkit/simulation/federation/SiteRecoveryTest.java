@@ -963,6 +963,26 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     }
 
     @Test
+    void servesAfterAGroupRestartBesideALostHostWithMoreBlocks() {
+        SimulatedStorage.Snapshot lostDisk = certifyUnseenMessage();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        simulation.runFor(ofSeconds(2));
+
+        restartGroupWithLostDisk(lostDisk);
+        simulation.runFor(ofSeconds(10));
+
+        ReplicaStatus lostHostStatus = restored.getFirst().getStatus();
+        assertThat(lostHostStatus.getWaitReason()).contains("from before a site recovery");
+        assertThat(lostHostStatus.getCertifiedHeight())
+                .isGreaterThan(survivor.getStatus().getCertifiedHeight());
+        assertThat(survivor.getStatus().getWaitReason()).isEmpty();
+        assertThat(call(survivor, submit("after")).hasReceipt()).isTrue();
+    }
+
+    @Test
     void ignoresTheKeySetOfALostHostThatStartsAgain() {
         SimulatedStorage.Snapshot lostDisk = abandonKeySet();
         SimulatedReplica returned = findRestored(pair.getFirst().getId());
