@@ -101,6 +101,8 @@ The argument does not cover such a client [if one of its URLs is a current membe
 **Cost** (argued). A client with several URLs makes one more TLS handshake with each, and its first call waits for the slowest. A refused connection costs nothing. A paused or unreachable replica costs 300 ms,
 and Java's first failover from it about twice that, because its probe's latency includes the wait. A lost host that runs at one of the URLs can now give a client an abandoned epoch from any position in the list.
 
+On processes and a loaded machine, a silent second or third URL raised the first call from about 0.1 s to about 0.4 s in both SDKs. With a timeout of 250 ms, that call nearly always failed, and often the next one too.
+
 **What remains.** A current member that answers later, or is not among the URLs, does not help. Nor does it help a running client whose replica's majority is removed between two checks. `troth cluster` still accepts the first majority.
 
 **Tests.** `TrustTest.prefersTheLaterKeySetOfAnotherUrlToAMajorityOfAnOldEpoch` and `waitsForASilentUrlOnlyUntilATimeoutAndOnlyInTheFirstCheck`, and their counterparts in `test_membership.py`.
