@@ -137,3 +137,16 @@ The command prints "WARNING: abandoned by west", and the audit lists the pledges
 - A receipt is part of one message and one block, so one above 4 MiB would need to be split and reassembled in the state: `forwardsNoReceiptAboveFourMebibytes`.
 - East never gets the condition of a home's pledge. If that pledge needs west in one run and north in another, east has the same names in both, and a notice is wrong in the second.
 - In a round with standby, an alternative that was false at the decision can be a standby pledge that a home which east cannot reach still calls. Only its owner knows that no such pledge exists, and no message asks it.
+- A member ignores an `OutcomeRequest` that precedes the round's announcement, which a partition or a full window can delay. If no other member has the outcome, the requester stays `ABANDONED`
+  although that member gets the outcome later. A model that tested these fixes reproduced it with a partition on real processes. A fix has to store requests for unknown rounds, with a limit and an expiry,
+  and was not attempted: `ignoresAnOutcomeRequestThatPrecedesTheAnnouncement`.
+- The console counts only accepted pledges as abandoned. The same model saw "No loss reported" in a browser where the home had committed a pledge that was still pending at west. The page does say that less may remain.
+
+## Runs on real processes
+
+That model ran four organizations whose home rotated its keys five times: before, during and after the partition and the retirement. Both requesters accepted each honest receipt, also after a restart.
+With five organizations, the second notice reached a connected home and a returning one, and the Java and Python runners of this release and of 0.4.0 stopped their devices. No effect whose condition held was cancelled,
+and `cross-check` passed on all three histories.
+
+The promise check had accepted that notice after any retirement in the history, even a later one. It now requires an earlier retirement between the round's home and a member other than the owner.
+A notice planted in a recorded history showed the difference.

@@ -276,7 +276,11 @@ def check_acknowledgement_deadlines(history: DispatchHistory) -> Iterator[str]:
                 is_requested |= (
                     notice.get("decline_reason", "").endswith("as reported by a member that has retired the home")
                     and agent.get_notice_time("CONDITION_LOST") <= time
-                    and bool(history.get_entries("retire_organization"))
+                    and any(
+                        history.get_retirement_time(each, log.home_id) <= time
+                        for each in log.terms["audience"]
+                        if each != get_organization_id(pledge_id)
+                    )
                 )
                 if "cause" not in notice and not is_requested and agent.effect_time < log.end - CLOCK_TOLERANCE_SECONDS:
                     yield f"{pledge_id} is DECLINED without a request"

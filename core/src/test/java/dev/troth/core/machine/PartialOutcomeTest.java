@@ -22,6 +22,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.view.CommandResult;
 import dev.troth.core.view.UnforwardedOutcome;
@@ -748,6 +749,29 @@ class PartialOutcomeTest {
         run.federation.runFor(REPLY_MILLIS);
 
         assertThat(result).isInstanceOf(CommandResult.OfRound.class);
+        assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, ROUND_STATUS_FINALIZED", "false, ROUND_STATUS_ABANDONED"})
+    @Tag("known-issue")
+    void ignoresAnOutcomeRequestThatPrecedesTheAnnouncement(boolean isAnnouncedToEast, RoundStatus expectedStatus) {
+        var run = new Scenario(Rules.NEWEST, EscrowLimits.DEFAULT, "home", "east", "west") {};
+        run.putResources(100, "home:plant", "west:plant");
+        long reconnectMillis = run.federation.getTimeMillis() + 2_000;
+        if (!isAnnouncedToEast) {
+            run.federation.isolate("east", reconnectMillis);
+        }
+        run.openRound(ROUND, createRoundTerms(30));
+        run.submitAccepted(ROUND, "base", createFirm("home:plant", 30));
+        run.submitAccepted(ROUND, "base", createFirm("west:plant", 30));
+        run.federation.isolate("home", reconnectMillis + 2_000);
+        run.federation.runUntil(reconnectMillis + REPLY_MILLIS);
+
+        run.federation.execute("west", ADMIN, createRetire("home"));
+        run.federation.runUntil(RECONNECT_MILLIS);
+
+        assertThat(run.getRound("east", ROUND).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(run.getRound("west", ROUND).getStatus()).isEqualTo(expectedStatus);
     }
 
