@@ -170,6 +170,28 @@ class ParticipantExplanationTest extends ScriptedHistory {
         }
     }
 
+    @Test
+    void describesEachMessageOfAConditionalPledgeAndAWithdrawal() throws Exception {
+        execute(a, createRound(ROUND_ID, 10, 10_000));
+        deliverMessages();
+        submitPledge(b, "withdrawn");
+        Command.Builder withdrawal = Command.newBuilder();
+        withdrawal.getWithdrawPledgeBuilder().setRoundId(ROUND_ID).setName("withdrawn");
+        execute(b, withdrawal);
+        var terms = createTerms("b:plant", 10);
+        terms.getConditionBuilder().setTotalAtLeastKw(10);
+        execute(b, createPledge(ROUND_ID, "conditional", terms));
+        deliverMessages();
+        skipTo(10_000);
+
+        assertThat(ParticipationExplainer.explain(
+                                ParticipantVerifier.verify(getFederation(), b.exportAsParticipant(ROUND_ID)))
+                        .getTimelineList())
+                .extracting(entry -> entry.getDescription())
+                .noneMatch(description -> description.startsWith("{"))
+                .contains("reported that 10 committed kW have a condition", "asked to withdraw pledge number 1");
+    }
+
     private void decideRoundWithStandby() {
         Command.Builder round = createRound(ROUND_ID, 10, 10_000);
         round.getOpenRoundBuilder().getTermsBuilder().setCapKw(10).setStandbyKw(10);

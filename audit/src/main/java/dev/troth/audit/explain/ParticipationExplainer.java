@@ -116,6 +116,11 @@ public final class ParticipationExplainer {
                                 Identifiers.join(
                                         verified.sender(), message.getOffer().getName()),
                                 message.getOffer().getTerms());
+            case CONDITIONAL_KW -> "reported that " + message.getConditionalKw() + " committed kW have a condition";
+            case CONDITION_INPUTS -> "sent the inputs of the participant's conditions";
+            case CONFIRM -> "asked the participant to confirm its pledges";
+            case WITHDRAW ->
+                "asked to withdraw pledge number " + message.getWithdraw().getNumber();
             case ABANDONED ->
                 "retired the home "
                         + (message.getAbandoned().getOutcomeKnown()

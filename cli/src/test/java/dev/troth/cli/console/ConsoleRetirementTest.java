@@ -44,5 +44,22 @@ class ConsoleRetirementTest extends ConsoleScenario {
         browser.waitForText("#committed", "Remaining Unknown Of 90 MW committed");
         browser.setFragment("#/decided");
         browser.waitForText("main tbody", "Finalized, with losses");
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("main", "Abandoned by org-02.");
+        browser.editResponses("if (json.id === args[0]) { json.pledge_count = 0; }", roundId);
+        browser.setFragment("#/decided");
+        browser.waitForText("main tbody", "Finalized");
+        browser.setFragment("#/rounds/" + roundId);
+        browser.waitForText("#committed", "90 MW");
+        browser.waitForNoText("main", "Abandoned by");
+
+        // Only rules version 4 takes a report whose home is retired.
+        browser.editResponses("""
+                if (json.id === args[0]) { json.window.start = '2020-01-01T00:00:00Z'; }""", finalizedId);
+        browser.setFragment("#/rounds/" + finalizedId);
+        browser.waitForText("#pledges tbody", "org-02:running");
+        browser.waitForNoText("main", "Report energy…");
+        browser.editResponses("if (json.retirements) { json.rules_version = 4; }");
+        browser.waitForText("main", "Report energy…");
     }
 }

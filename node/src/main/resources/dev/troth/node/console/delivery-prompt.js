@@ -1,7 +1,8 @@
-import { encodeUrl, getName } from './api.js';
+import { encodeUrl, getName, getOrganizationId } from './api.js';
 import { html } from './dom.js';
+import { isDisconnected } from './links.js';
 import { formatInteger, formatPower, parseKilowattHours } from './quantities.js';
-import { hasDeliveryReports } from './rules.js';
+import { hasDeliveryReports, refusesUnsendableReports } from './rules.js';
 import { renderButton, renderNotice, renderPrompt } from './widgets.js';
 
 /** Reports or corrects the energy that one of the organization's own effects delivered. */
@@ -21,6 +22,7 @@ export class DeliveryPrompt {
   renderButton(round, pledge) {
     const canReport =
       hasDeliveryReports(round.rules_version) &&
+      !(refusesUnsendableReports(this.#session.status.rules_version) && isDisconnected(this.#session, getOrganizationId(round.id))) &&
       pledge.effect_issued === true &&
       this.#session.isOwn(pledge.id) &&
       ['ADMIN', 'AGENT'].includes(this.#session.status.caller.role) &&

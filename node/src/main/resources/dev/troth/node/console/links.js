@@ -20,6 +20,13 @@ export function formatWithLink(session, organizationId) {
   return `${organizationId} (${isUnreachable ? 'unreachable' : 'link unknown'})`;
 }
 
+/** Returns whether no message reaches `organizationId` any more, because it is retired or this organization has left. */
+export function isDisconnected(session, organizationId) {
+  const ownId = session.status.organization_id;
+  const hasLeft = session.status.retirements?.some(({ id, state }) => id === ownId && state === 'RETIRED');
+  return organizationId !== ownId && (hasLeft || isRetired(session, organizationId));
+}
+
 function isRetired(session, organizationId) {
   return session.status.retirements?.some(({ id }) => id === organizationId);
 }

@@ -3,7 +3,7 @@
 import { getOrganizationId } from './api.js';
 import { formatWithLink } from './links.js';
 import { formatCount, formatIds, formatPower } from './quantities.js';
-import { hasStoodDown, isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
+import { hasOwnAbandonedPledge, hasStoodDown, isCurrent, isDecided, isDecidedLate, isHome, listAwaitedIds } from './round-state.js';
 import { formatTime } from './time.js';
 import { renderWarningNotice } from './warnings.js';
 import { renderNotice } from './widgets.js';
@@ -52,6 +52,8 @@ function renderUnlistedLoss(session, round, { unlistedLostKw }) {
 }
 
 function renderRetirementNotices(round) {
+  // A forwarded outcome lists the reporting organization, even if that has no pledge.
+  const ownerIds = (round.abandoned_by ?? []).filter((id) => id !== round.pledged_by || hasOwnAbandonedPledge(round));
   return [
     round.status === 'ABANDONED' &&
       renderNotice(
@@ -59,10 +61,10 @@ function renderRetirementNotices(round) {
         `The home, ${getOrganizationId(round.id)}, is retired.`,
         'The round may have finalized. No effect is issued here, and held capacity stays consumed for the window.',
       ),
-    round.abandoned_by &&
+    ownerIds.length > 0 &&
       renderNotice(
         'critical',
-        `Abandoned by ${formatIds(round.abandoned_by, 10)}.`,
+        `Abandoned by ${formatIds(ownerIds, 10)}.`,
         'They have retired the home, and have pledges that get no effect.',
       ),
     round.retired_participants &&

@@ -34,3 +34,8 @@ export function hasStandDowns(rulesVersion) {
 export function hasDeliveryReports(rulesVersion) {
   return rulesVersion >= 4;
 }
+
+/** Returns whether an organization refuses a delivery report that it cannot send to the round's home. */
+export function refusesUnsendableReports(rulesVersion) {
+  return rulesVersion >= 5;
+}
