@@ -283,6 +283,41 @@ final class ClientEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean isLostInRecovery(CertifiedEffect effect) {
+        if (readRecoveryCount() == 0) {
+            return false;
+        }
+        CertifiedEffect current = effectsById.get(effect.id());
+        if (current != null) {
+            return !current.roundId().equals(effect.roundId())
+                    || !current.start().equals(effect.start())
+                    || !current.end().equals(effect.end());
+        }
+        try {
+            var _ = await(client.withoutReceiptVerification()
+                    .getPledge(createPledgeRequest(effect).build()));
+            return !hasCurrentWindow(effect);
+        } catch (ApiException e) {
+            if (e.getError().getCode() != ErrorCode.ERROR_CODE_NOT_FOUND) {
+                throw e;
+            }
+            return true;
+        }
+    }
+
+    /** As {@link #getRecoveryCount}, but also before the first snapshot. */
+    private long readRecoveryCount() {
+        if (!cursor.isEmpty()) {
+            return getRecoveryCount();
+        }
+        ListEffectsResponse page = await(client.listEffects(ListEffectsRequest.newBuilder()
+                .setResource(resourceId)
+                .setLimit(1)
+                .build()));
+        return RecoveryCursor.parse(page.getNextCursor()).recoveryCount();
+    }
+
+    @Override
     public boolean hasExpiredAcknowledgement(String effectId) {
         return expiredAcknowledgementIds.contains(effectId);
     }

@@ -69,6 +69,12 @@ interface EffectLog {
     /** Returns the number of the organization's site recoveries, as of the last snapshot. */
     long getRecoveryCount();
 
+    /**
+     * Returns whether a site recovery has lost the pledge or the window of an effect from the {@link DistributionFile}.
+     * Another effect may now have its id. It needs no snapshot.
+     */
+    boolean isLostInRecovery(CertifiedEffect effect);
+
     /** Returns whether the rules versions of the effect's round, home and owner let an expired acknowledgement warn. */
     boolean canExpireAcknowledgement(String effectId);
 

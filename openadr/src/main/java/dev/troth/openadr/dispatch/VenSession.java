@@ -261,7 +261,7 @@ public final class VenSession {
                         .setEffectId(effect.id())
                         .setResponse(toResponse(opt))
                         .setReason(ResponseReasons.formatOpt(opt));
-                if (requestsById.put(effect.id(), request.build()) != null) {
+                if (log.isLostInRecovery(effect) || requestsById.put(effect.id(), request.build()) != null) {
                     return;
                 }
             }
@@ -330,6 +330,10 @@ public final class VenSession {
     private Reply logResponses(List<CertifiedEffect> effects, EffectResponse response, String reason) {
         Reply reply = Reply.OK;
         for (CertifiedEffect effect : effects) {
+            if (log.isLostInRecovery(effect)) {
+                reply = new Reply(ResponseCode.NOT_ALLOWED, "a site recovery has lost effect_id=" + effect.id());
+                continue;
+            }
             try {
                 log.recordResponse(effect.id(), response, reason);
             } catch (ApiException e) {

@@ -51,6 +51,7 @@ class ClientEffectLogTest {
     private static final String CURSOR = "1~7";
 
     private final List<RespondToEffectRequest> declines = new CopyOnWriteArrayList<>();
+    private volatile String nextCursor = CURSOR;
     private volatile Instant windowEnd = EFFECT.end();
     private volatile Instant time = EFFECT.start();
     private volatile boolean isAgent = true;
@@ -111,7 +112,7 @@ class ClientEffectLogTest {
         @Override
         public void listEffects(ListEffectsRequest request, StreamObserver<ListEffectsResponse> response) {
             response.onNext(
-                    ListEffectsResponse.newBuilder().setNextCursor(CURSOR).build());
+                    ListEffectsResponse.newBuilder().setNextCursor(nextCursor).build());
             response.onCompleted();
         }
 
@@ -199,6 +200,25 @@ class ClientEffectLogTest {
         assertThat(log.declineEndedEffect(EFFECT, "")).isFalse();
 
         assertThat(declines).isEmpty();
+    }
+
+    @Test
+    void detectsAnEffectThatASiteRecoveryHasLostBeforeTheFirstSnapshot() {
+        assertThat(log.isLostInRecovery(EFFECT)).isTrue();
+
+        // The round is being decided again.
+        pledgesByName = Map.of("a", Pledge.getDefaultInstance());
+        assertThat(log.isLostInRecovery(EFFECT)).isFalse();
+
+        windowEnd = toInstant(300);
+        assertThat(log.isLostInRecovery(EFFECT)).isTrue();
+    }
+
+    @Test
+    void reportsNoLostEffectWithoutASiteRecovery() {
+        nextCursor = "7";
+
+        assertThat(log.isLostInRecovery(EFFECT)).isFalse();
     }
 
     @Test

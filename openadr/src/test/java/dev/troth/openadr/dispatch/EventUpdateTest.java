@@ -386,6 +386,51 @@ class EventUpdateTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void logsAnOptOutAfterASiteRecoveryOnlyIfItsEffectSurvived(boolean isStored, boolean hasSurvived) {
+        List<Opt> optOuts = List.of(new Opt("a", 0, false));
+        if (isStored) {
+            var _ = session.receiveOpts(optOuts);
+        }
+        restartAfterRecovery(hasSurvived ? 60 : 300);
+
+        if (!isStored) {
+            Reply reply = session.recordOpts(session.receiveOpts(optOuts));
+            assertThat(reply.isOk()).isEqualTo(hasSurvived);
+        }
+        pollUntil(toInstant(21));
+
+        assertThat(log.isDeclined("a")).isEqualTo(hasSurvived);
+        assertThat(session.distributeEvents().stream().anyMatch(event -> !event.cancelled()))
+                .isEqualTo(!hasSurvived);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declinesAnEffectInDoubtAfterASiteRecoveryOnlyIfItSurvived(boolean hasSurvived) {
+        log.addEffect("b", 10, 90, 150);
+        answerEvent(pollCurrentEvent(), true);
+        session = createSession();
+        var _ = session.recordOpts(session.receiveOpts(List.of(new Opt("a", 0, false))));
+        assertThat(log.isDeclined("a")).isFalse();
+        restartAfterRecovery(hasSurvived ? 60 : 300);
+        log.supportsExpiry = false;
+
+        pollUntil(toInstant(62));
+
+        assertThat(log.isDeclined("a")).isEqualTo(hasSurvived);
+    }
+
+    private void restartAfterRecovery(long effectStartMinute) {
+        log = new InMemoryEffectLog();
+        log.recoveryCount = 1;
+        log.time = toInstant(10);
+        log.addEffect("a", 40, effectStartMinute, effectStartMinute + 60);
+        log.time = toInstant(20);
+        session = createSession();
+    }
+
+    @ParameterizedTest
     @CsvSource({"false,false,false", "true,false,false", "true,true,false", "true,false,true"})
     void requiresAnAnswerForACancelledIdThatASiteRecoveryRestores(
             boolean isCancellationAnswered, boolean isFileLost, boolean isLastEffectReissued) throws IOException {

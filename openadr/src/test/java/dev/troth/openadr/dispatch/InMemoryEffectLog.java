@@ -210,6 +210,16 @@ final class InMemoryEffectLog implements EffectLog {
     }
 
     @Override
+    public boolean isLostInRecovery(CertifiedEffect effect) {
+        return recoveryCount > 0
+                && effects.stream()
+                        .noneMatch(current -> current.id().equals(effect.id())
+                                && current.roundId().equals(effect.roundId())
+                                && current.start().equals(effect.start())
+                                && current.end().equals(effect.end()));
+    }
+
+    @Override
     public boolean canExpireAcknowledgement(String effectId) {
         return isInSnapshot(effectId) && supportsExpiry;
     }
