@@ -49,3 +49,14 @@ before the new one voted, and the organization had no leader. Growing that group
 majority of the voters. Each counts members that have caught up, and others only if too few have. `GroupHeapTest` has both cases.
 
 The cost: while a large member catches up, the group's windows follow the small member's heap.
+
+## An empty replica ignored the members that had joined later
+
+A model that tested the operator's procedures replaced two of three replicas, erased the third, and started it with 128 or 96 MiB beside a state that needs 768 MiB. At 5 of 5 starts it
+downloaded the state and exited with `OutOfMemoryError`, without a size. A replica without a chain state took its members from the initial key set, so it ignored the reports of both others.
+
+It now takes them from the latest key set that the heartbeats carry, if that is newer. It may not know the voters, so it counts only the heaps of running members with a complete copy.
+A replica that has a chain state decides as before. On processes, 5 of 5 starts named the size and downloaded nothing.
+`GroupHeapTest.haltsAnEmptyReplicaAfterReplacementsOnlyIfACompleteMajorityIsLarger` has the halt and three cases without one. It does not cover the choice of the key set in `Replica`.
+
+The cost (argued): a large member that has a complete copy counts even in the moment before it votes.

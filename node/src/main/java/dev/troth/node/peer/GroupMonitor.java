@@ -53,6 +53,7 @@ final class GroupMonitor {
     private long currentTickCount;
 
     private volatile List<MemberStatus> memberStatuses = List.of();
+    private volatile List<MemberStatus> reportedStatuses = List.of();
     private volatile long maxReportedHeight;
 
     GroupMonitor(PeerContext context) {
@@ -83,8 +84,12 @@ final class GroupMonitor {
                 groupHeights.size() > MAX_LAG_TICKS ? groupHeights.removeFirst() : groupHeights.getFirst();
         KeySet keySet = context.getKeySet();
         recordReport(context.getReplicaId(), ownReport);
-        memberStatuses =
-                keySet.getMembersList().stream().map(this::describeMember).toList();
+        memberStatuses = keySet.getMembersList().stream()
+                .map(Member::getId)
+                .map(this::describeMember)
+                .toList();
+        reportedStatuses =
+                lastReports.keySet().stream().map(this::describeMember).toList();
         maxReportedHeight = Math.max(getGroupHeight(), ownReport.getCertifiedHeight());
         defersToMember = streamRecentReports(lastConfirmedReports)
                 .anyMatch(report -> !isBehindWithoutLeader(report, initialTerm, handshakeTerms));
@@ -121,6 +126,11 @@ final class GroupMonitor {
     /** Returns the members as of the last tick. Thread-safe. */
     List<MemberStatus> getMemberStatuses() {
         return memberStatuses;
+    }
+
+    /** Returns each replica that has reported, also those outside the chain state's key set, in no order. Thread-safe. */
+    List<MemberStatus> getReportedStatuses() {
+        return reportedStatuses;
     }
 
     /** Returns the greatest certified height in the recent reports that count for this replica, and in its own. Thread-safe. */
@@ -196,11 +206,11 @@ final class GroupMonitor {
         }
     }
 
-    private MemberStatus describeMember(Member member) {
-        Report report = lastReports.get(member.getId());
+    private MemberStatus describeMember(String memberId) {
+        Report report = lastReports.get(memberId);
         MemberStatus.Builder status = report == null
                 ? MemberStatus.newBuilder()
                 : report.status().toBuilder().setReporting(tickCount - report.tick() <= MAX_SILENT_TICKS);
-        return status.setReplicaId(member.getId()).build();
+        return status.setReplicaId(memberId).build();
     }
 }

@@ -334,6 +334,11 @@ public final class PeerStreams implements Projection {
         return group.getMemberStatuses();
     }
 
+    /** Unlike {@link #getMemberStatuses}, it includes the members that joined after this replica's chain state. */
+    public List<MemberStatus> getReportedStatuses() {
+        return group.getReportedStatuses();
+    }
+
     /** Returns the greatest certified height that a replica of this organization has recently reported. */
     public long getMaxReportedHeight() {
         return group.getMaxReportedHeight();

@@ -1,6 +1,7 @@
 package dev.troth.node.replica;
 
 import dev.troth.core.actor.FlowWindows;
+import dev.troth.proto.KeySet;
 import dev.troth.proto.MemberStatus;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,6 +19,22 @@ import java.util.function.Predicate;
 record GroupHeap(String replicaId, long ownHeapBytes, List<MemberStatus> members, Collection<String> voterIds) {
     /** The budget leaves more than a 16th of a heap free, so heaps that differ by less hold the same state. */
     private static final int TOLERANCE_DIVISOR = 16;
+
+    /**
+     * Returns a status for each member of {@code keySet}. An empty replica may not know the voters, so only the running
+     * members with a complete copy have a heap in the result: any other may be unable to vote in its place.
+     */
+    static List<MemberStatus> listMembersForEmptyReplica(KeySet keySet, List<MemberStatus> reportedStatuses) {
+        return keySet.getMembersList().stream()
+                .map(member -> reportedStatuses.stream()
+                        .filter(status -> status.getReplicaId().equals(member.getId()))
+                        .filter(status -> status.getReporting() && !status.getIncomplete())
+                        .findFirst()
+                        .orElseGet(() -> MemberStatus.newBuilder()
+                                .setReplicaId(member.getId())
+                                .build()))
+                .toList();
+    }
 
     /** A block needs a majority of the voters and one of the key set, and these differ while the members change. */
     long getMajorityHeapBytes() {

@@ -652,11 +652,20 @@ public final class Replica implements ReplicaService {
         clock.setKeySet(keySet);
     }
 
+    /** Without a chain state, the member statuses are those of the initial key set, whose members may have been replaced. */
+    private List<MemberStatus> listHeapMembers() {
+        KeySet keySet = links.getKeySet();
+        return history.getChainState() == null
+                        && keySet.getEpoch() > config.getInitialKeySet().getEpoch()
+                ? GroupHeap.listMembersForEmptyReplica(keySet, peers.getReportedStatuses())
+                : peers.getMemberStatuses();
+    }
+
     private void onTick() {
         var groupHeap = new GroupHeap(
                 config.replicaId(),
                 environment.getMaxHeapBytes(),
-                peers.getMemberStatuses(),
+                listHeapMembers(),
                 log.getStatus().voterIds());
         groupHeap.checkOwnHeap();
         proposer.setGroupHeapBytes(groupHeap.getMajorityHeapBytes());

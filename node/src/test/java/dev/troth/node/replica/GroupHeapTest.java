@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.troth.proto.KeySet;
 import dev.troth.proto.MemberStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,35 @@ class GroupHeapTest {
 
         assertThat(heap.getMajorityHeapBytes()).isEqualTo(expectedMib * MIB);
         assertThat(catchThrowable(heap::checkOwnHeap) == null).isEqualTo(expectedMib == 256);
+    }
+
+    /** The replica {@code removed} still reports a large heap, but is not in the key set. */
+    @ParameterizedTest
+    @CsvSource({
+        "1500, true, false, true",
+        "1500, true, true, false",
+        "1500, false, false, false",
+        "256, true, false, false"
+    })
+    void haltsAnEmptyReplicaAfterReplacementsOnlyIfACompleteMajorityIsLarger(
+            long secondMib, boolean isReporting, boolean isIncomplete, boolean expectsHalt) {
+        KeySet.Builder keySet = KeySet.newBuilder();
+        List.of(OWN_ID, "first", "second")
+                .forEach(id -> keySet.addMembersBuilder().setId(id));
+        MemberStatus.Builder large = createMember(1_500, 257).toBuilder();
+        List<MemberStatus> reported = List.of(
+                createOwnMember(256, 0).toBuilder().setIncomplete(true).build(),
+                large.setReplicaId("first").build(),
+                large.setReplicaId("removed").build(),
+                createMember(secondMib, 257).toBuilder()
+                        .setReplicaId("second")
+                        .setReporting(isReporting)
+                        .setIncomplete(isIncomplete)
+                        .build());
+        var heap = new GroupHeap(
+                OWN_ID, 256 * MIB, GroupHeap.listMembersForEmptyReplica(keySet.build(), reported), List.of());
+
+        assertThat(catchThrowable(heap::checkOwnHeap) != null).isEqualTo(expectsHalt);
     }
 
     private static long getMajorityMib(MemberStatus... members) {
