@@ -37,7 +37,20 @@ It also compares without a due notice, because the retirement can follow the dec
 
 **Cost** (argued). Two more fixed points for each candidate call, only in a round with both a deferred effect and a retired owner.
 
-**Still open.** `remaining_kw` and `max_kw` count the effect, so a round that does not stand down sends no `TARGET_LOST`: `countsADeferredEffectThatNeedsARetiredOwnerTowardRemainingKw` and `countsADeferredEffectThatNeedsARetiredOwnerTowardMaxKw`, both expected failures.
-A lower `remaining_kw` was designed and not built. The activation after the window would count the effect again, and owners reject a rise in a round without standby, so the home must store its last total. A retirement must also make a notice due.
-`max_kw` can omit the effect only if no call can replace its support.
-A notice that names it as lost was not tried, for the [reasons against cancelling it](deferred-effect-on-a-retired-owner.md).
+## `remaining_kw` and `max_kw` count that effect
+
+**How it showed.** In tests only. A round that did not stand down kept `remaining_kw` 800 while 400 kW could act, and sent no `TARGET_LOST`. Under `max_kw`, it did not call standby that would have fitted.
+
+**Fix** (blocks of rules version 5). A retirement is permanent, so the home names such an effect as lost in a notice, which needs no decline. The effect's condition can still be true,
+so later notices, warnings and stand-downs omit lost effects explicitly. No message has a new field, and no figure rises. The history checker computes the same set with its own solver, and requires it in each notice.
+It permits a notice without a decline only if that set is not empty. `audit cross-check` is unchanged.
+
+**Rejected without a run.** A lower `remaining_kw` without a cancellation: the activation after the window would count the effect again, and owners reject a rise in a round without standby.
+
+**Tests.** `omitsADeferredEffectThatNeedsARetiredOwnerFromRemainingKw` and `omitsADeferredEffectThatNeedsARetiredOwnerFromMaxKw`, which replace two expected failures,
+and `RetiredOwnerExplanationTest.acceptsTheCancellationOfADeferredEffectThatNeedsARetiredOwner`. It was not run on real processes.
+
+**Cost** (argued). The agent gets `CONDITION_LOST` although the retired owner's plant may act. The notice is final, so a later call that could have replaced the support no longer issues the effect.
+
+**Still open.** Until that notice, a call counts the effect toward `max_kw`. If the shortfall precedes the retirement, standby that fits only without the effect is called just after the notice, and its `TARGET_LOST`.
+A round that then misses `required_kw` stands down instead: `standsDownBeforeTheCallThatTheCancellationWouldAllow`, an expected failure. The call would have to displace the effect, which the search and its oracle do only for false conditions.

@@ -42,6 +42,39 @@ class RetiredOwnerExplanationTest extends ScriptedHistory {
     }
 
     @Test
+    void acceptsTheCancellationOfADeferredEffectThatNeedsARetiredOwner() throws Exception {
+        startOrganizations();
+        execute(a, createRound(ROUND_ID, 10, 10_000));
+        deliverMessages();
+        Condition.Builder condition = Condition.newBuilder().setTotalAtLeastKw(30);
+        execute(
+                a,
+                createPledge(ROUND_ID, "dependent", createTerms("a:plant", 10).setCondition(condition)));
+        execute(b, createPledge(ROUND_ID, "line", createTerms("b:plant", 10)));
+        execute(c, createPledge(ROUND_ID, "line", createTerms("c:plant", 10)));
+        deliverMessages();
+        isolated.add(c);
+        runPastDeadline();
+        Command.Builder response = Command.newBuilder();
+        response.getRespondToEffectBuilder()
+                .setEffectId("b:line")
+                .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        execute(b, response);
+        deliverMessages();
+
+        retireAndReconnect(a, "b");
+
+        RoundExplanation explanation =
+                RoundExplainer.explain(BundleVerifier.verify(getFederation(), exportRound(ROUND_ID)));
+        assertThat(explanation.getRemainingKw()).isEqualTo(20);
+        assertThat(explanation.getPledgesList())
+                .filteredOn(PledgeExplanation::getConditionLost)
+                .map(PledgeExplanation::getEffectState)
+                .containsExactly(EffectState.EFFECT_STATE_NOT_ISSUED);
+        assertThat(auditLogs(organizations).violations()).isEmpty();
+    }
+
+    @Test
     void explainsADeferredEffectAsNotIssuedIfItsOwnerRetiredTheHome() throws Exception {
         deferEffect();
         retireAndReconnect(b, "a");

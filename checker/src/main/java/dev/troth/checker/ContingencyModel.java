@@ -463,8 +463,7 @@ final class ContingencyModel {
     }
 
     private void checkNotice(long remainingKw, long timeMillis) {
-        if (remainingKw - round.getSolver().sumWithheldKwAfter(Map.of()) < terms.getRequiredKw()
-                && canCancel(timeMillis)) {
+        if (remainingKw < terms.getRequiredKw() && canCancel(timeMillis)) {
             violations.add(STAND_DOWN, "round %s did not stand down with remaining_kw=%d", round.id, remainingKw);
         }
         if (remainingKw < terms.getTargetKw()

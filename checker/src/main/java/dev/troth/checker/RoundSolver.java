@@ -109,11 +109,24 @@ final class RoundSolver {
         }
         IntToLongFunction amounts = index -> kwByIndex.getOrDefault(index, getCalledKw(index));
         BitSet members = selectLiveAfter(kwByIndex);
+        members.andNot(selectWithheld(members, amounts));
+        return sumRemainingKwAfter(kwByIndex) - conditions.getTotalKw(conditions.solve(members, amounts), amounts);
+    }
+
+    /** Returns the live deferred effects that need a retired owner, which a notice of version 5 cancels. */
+    BitSet selectWithheld() {
+        return round.version.includesVersion4() && round.blockVersion.includesVersion5() && !round.retiredIds.isEmpty()
+                ? selectWithheld(selectLiveAfter(Map.of()), this::getCalledKw)
+                : new BitSet();
+    }
+
+    private BitSet selectWithheld(BitSet members, IntToLongFunction amounts) {
         BitSet unretired = select(pledge -> !round.retiredIds.contains(pledge.organizationId));
         unretired.and(members);
-        BitSet supported = conditions.solve(unretired, amounts);
-        members.andNot(select(pledge -> pledge.deferred && !pledge.activated && !supported.get(pledge.number - 1)));
-        return sumRemainingKwAfter(kwByIndex) - conditions.getTotalKw(conditions.solve(members, amounts), amounts);
+        BitSet withheld = select(pledge -> pledge.deferred && !pledge.activated);
+        withheld.and(members);
+        withheld.andNot(conditions.solve(unretired, amounts));
+        return withheld;
     }
 
     private BitSet selectLiveAfter(Map<Integer, Long> kwByIndex) {

@@ -98,13 +98,14 @@ final class SettlementModel {
     }
 
     private void applyNotice(Notice notice, long timeMillis) {
-        if (!noticeDue) {
+        RoundSolver solver = round.getSolver();
+        BitSet withheld = solver.selectWithheld();
+        if (!noticeDue && withheld.isEmpty()) {
             violations.add(NOTICES, "round %s sent a notice without a new decline", round.id);
             return;
         }
         noticeDue = false;
-        RoundSolver solver = round.getSolver();
-        BitSet holding = solver.solveCalled(HomePledge::isLive);
+        BitSet holding = solver.solveCalled(pledge -> pledge.isLive() && !withheld.get(pledge.number - 1));
         List<Integer> lostNumbers = new ArrayList<>();
         for (HomePledge pledge : round.pledges) {
             if (pledge.isCommitted() && !pledge.cancelled && !pledge.lost && !holding.get(pledge.number - 1)) {

@@ -183,8 +183,7 @@ final class ContingencyRules {
             return null;
         }
         Selection committed = round.captureSelection(round.getPledges()).get();
-        BitSet live =
-                PledgeSets.subtract(committed.getMembers(), round.getPledges().selectDeclined());
+        BitSet live = PledgeSets.subtract(committed.getMembers(), round.selectCancelled());
         BitSet overdueOwners = findOverdueOwners();
         BitSet omittedOwners = terms.getMaxKw() == 0 ? new BitSet(0) : overdueOwners;
         BitSet unsupportiveOwners = usesSearch ? overdueOwners : new BitSet(0);
@@ -247,7 +246,7 @@ final class ContingencyRules {
                 && !selectRetiredSupport().isEmpty();
     }
 
-    /** Returns the kW that remain after {@code call}, without the deferred effects that need a retired owner: those only expire. */
+    /** Returns the kW that remain after {@code call}, without the deferred effects that need a retired owner: the notice cancels those. */
     private long computeIssuableKw(Selection committed, BitSet live, @Nullable StandbyCall call) {
         if (!mayWithholdEffect()) {
             return call == null ? committed.getTotalKw(committed.solve(live)) : call.getRemainingKw();

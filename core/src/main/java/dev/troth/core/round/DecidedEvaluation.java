@@ -40,9 +40,12 @@ final class DecidedEvaluation {
     /** Returns the next event, or null if the round must wait. */
     @Nullable
     RoundEvent decideNextEvent() {
-        // A notice cancels the deferred effects that have lost their condition.
-        if (settlement.isNoticeDue()) {
-            return SettlementEvaluation.decideNotice(round, getSelection());
+        // A notice cancels the deferred effects that have lost their condition, or that need a retired owner.
+        BitSet unissuable = distrustsRetiredOwners && !settlement.getDeferred().isEmpty()
+                ? RetiredOwners.selectUnissuable(round, getSelection())
+                : new BitSet(0);
+        if (settlement.isNoticeDue() || !unissuable.isEmpty()) {
+            return SettlementEvaluation.decideNotice(round, getSelection(), unissuable);
         }
         if (!settlement.getDeferred().isEmpty()) {
             return decideActivation();

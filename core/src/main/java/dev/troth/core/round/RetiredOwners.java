@@ -6,8 +6,11 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.clearing.Selection;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.ParticipantRetired;
+import java.util.BitSet;
 import java.util.List;
 
 /** Decides what a round does when its home retires the owner of some of its pledges. It applies to every rules version. */
@@ -45,6 +48,18 @@ public final class RetiredOwners {
                         .setCause(DECLINE_CAUSE_RETIRED)
                         .build())
                 .toList();
+    }
+
+    /** Returns the deferred effects whose conditions are false without the retired owners, so that no activation can issue them. */
+    static BitSet selectUnissuable(RoundActor round, Selection selection) {
+        BitSet deferred = round.getSettlement().getDeferred();
+        BitSet retired = deferred.isEmpty() ? new BitSet(0) : round.getPledges().selectByOwner(round::isOwnerRetired);
+        if (retired.isEmpty()) {
+            return new BitSet(0);
+        }
+        BitSet supportive =
+                PledgeSets.subtract(selection.getMembers(), PledgeSets.unite(round.selectCancelled(), retired));
+        return PledgeSets.subtract(deferred, selection.solve(supportive));
     }
 
     /** An acknowledged effect stands, because its plant acts without its organization. After the window, an issued one does too. */

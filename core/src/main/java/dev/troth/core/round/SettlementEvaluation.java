@@ -23,7 +23,7 @@ final class SettlementEvaluation {
         Settlement settlement = round.getSettlement();
         // A notice comes first, because it cancels the deferred effects that have lost their condition.
         if (settlement.isNoticeDue()) {
-            return decideNotice(round, getSelection(round));
+            return decideNotice(round, getSelection(round), /* unissuable= */ new BitSet(0));
         }
         if (!settlement.getDeferred().isEmpty()) {
             RoundEvent timeout = ConfirmationRules.decideTimeout(round, blockRules, nowMillis, discontinuityMillis);
@@ -44,17 +44,13 @@ final class SettlementEvaluation {
         return RoundEvent.newBuilder().setActivated(activation).build();
     }
 
-    static RoundEvent decideNotice(RoundActor round, Selection selection) {
+    /** The notice names the deferred effects {@code unissuable} as lost, whether or not their conditions are true. */
+    static RoundEvent decideNotice(RoundActor round, Selection selection, BitSet unissuable) {
         BitSet undeclined = PledgeSets.subtract(
-                PledgeSets.unite(selection.getMembers(), round.getDisplaced()),
-                round.getPledges().selectDeclined());
-        BitSet holding = selection.solve(undeclined);
+                PledgeSets.unite(selection.getMembers(), round.getDisplaced()), round.selectCancelled());
+        BitSet holding = selection.solve(PledgeSets.subtract(undeclined, unissuable));
         Notice.Builder notice = Notice.newBuilder().setRemainingKw(selection.getTotalKw(holding));
-        PledgeSets.forEachNumber(
-                PledgeSets.subtract(
-                        undeclined,
-                        PledgeSets.unite(holding, round.getSettlement().getLost())),
-                notice::addLostNumbers);
+        PledgeSets.forEachNumber(PledgeSets.subtract(undeclined, holding), notice::addLostNumbers);
         return round.newLinkedEvent().setNoticeSent(notice).build();
     }
 

@@ -45,7 +45,7 @@ final class WarningRules {
         AcceptedPledges pledges = round.getPledges();
         Selection selection = round.captureSelection(pledges).get();
         BitSet standbyOwners = findAwaitedStandbyOwners(round, blockRules);
-        BitSet undeclined = PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined());
+        BitSet undeclined = PledgeSets.subtract(selection.getMembers(), round.selectCancelled());
         // A false condition cancels its effect only with the notice. Until then a call can restore it.
         BitSet live = standbyOwners.isEmpty() ? selection.solve(undeclined) : undeclined;
         BitSet confirmed = assurance.selectConfirmed(pledges);

@@ -11,11 +11,15 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.proto.EffectNotice;
+import dev.troth.proto.NoticeReason;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home's effect is deferred, because it needs the line of west, which is cut off at the decision. */
 class DeferredEffectKnownIssueTest extends ContingencyScenario {
@@ -98,40 +102,64 @@ class DeferredEffectKnownIssueTest extends ContingencyScenario {
         assertThat(getRound(ROUND).getStandDown().getReason()).isEqualTo("400 kW remain of required_kw=800");
     }
 
-    /** Expected failure: 400 kW can act, so the round should send {@code TARGET_LOST}. */
     @Test
-    @Tag("known-issue")
-    void countsADeferredEffectThatNeedsARetiredOwnerTowardRemainingKw() {
+    void omitsADeferredEffectThatNeedsARetiredOwnerFromRemainingKw() {
         decideWithEffectThatNeedsEast(createRoundTerms(800));
         retireEast();
+        assertThat(getPledge("home:dependent").getConditionLost()).isTrue();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
 
         declineTrippingPlant();
         federation.runUntil(WINDOW_START);
 
         assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
-        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(400);
+        assertThat(federation.getOrganization("home").notices)
+                .extracting(EffectNotice::getReason)
+                .contains(NoticeReason.NOTICE_REASON_TARGET_LOST);
     }
 
-    /** Expected failure: 900 kW would act after the call, which is within {@code max_kw}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsADeferredEffectThatNeedsARetiredOwnerFromMaxKw(boolean declinesFirst) {
+        decideWithStandbyThatFitsOnlyWithoutTheDeferredEffect(createRoundTerms(800));
+
+        if (declinesFirst) {
+            declineTrippingPlant();
+            retireEast();
+        } else {
+            retireEast();
+            declineTrippingPlant();
+        }
+        federation.runUntil(WINDOW_START);
+
+        assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
+        assertThat(getPledge("home:reserve").getEffectIssued()).isTrue();
+        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(900);
+    }
+
+    /** Expected failure: 900 kW would act after the call, which is within {@code max_kw} and reaches {@code required_kw}. */
     @Test
     @Tag("known-issue")
-    void countsADeferredEffectThatNeedsARetiredOwnerTowardMaxKw() {
+    void standsDownBeforeTheCallThatTheCancellationWouldAllow() {
+        decideWithStandbyThatFitsOnlyWithoutTheDeferredEffect(
+                createRoundTerms(800).setRequiredKw(800));
+        declineTrippingPlant();
+
+        retireEast();
+
+        assertThat(getRound(ROUND).getStandDown().getReason()).isEqualTo("400 kW remain of required_kw=800");
+    }
+
+    private void decideWithStandbyThatFitsOnlyWithoutTheDeferredEffect(RoundTerms.Builder terms) {
         putResources(1_700, "home:plant");
         putResource("east:line", createResourceTerms(400).setProduct("line"));
-        openRound(ROUND, createRoundTerms(800).setMaxKw(1_200).setStandbyKw(500));
+        openRound(ROUND, terms.setMaxKw(1_200).setStandbyKw(500));
         submitAccepted(
                 ROUND,
                 "reserve",
                 createFirm("home:plant", 500).setPricePerMwh(10).setStandby(true));
         decideWithEffectThatNeedsEast();
-        retireEast();
-
-        declineTrippingPlant();
-        federation.runUntil(WINDOW_START);
-
-        assertThat(getPledge("home:dependent").getEffectIssued()).isFalse();
-        assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(800);
-        assertThat(getRound(ROUND).getAvailableStandbyKw()).isEqualTo(500);
     }
 
     private void declineWhileAnOwnerOfStandbyIsPaused(PledgeTerms.Builder dependent) {

@@ -109,7 +109,7 @@ class FaultPairSweepTest {
 
     /** The sample omits this case. */
     @Test
-    void withholdsADeferredEffectThatRestsOnARetiredOwnerUntilItExpires() {
+    void cancelsADeferredEffectThatRestsOnARetiredOwner() {
         Run run = new Run(
                 Rules.NEWEST,
                 new Case(
@@ -124,7 +124,7 @@ class FaultPairSweepTest {
         assertThat(run.listEffects("home")).isEmpty();
         assertThat(run.federation.getOrganization("home").notices)
                 .extracting(EffectNotice::getReason)
-                .containsExactly(NoticeReason.NOTICE_REASON_EXPIRED);
+                .containsExactly(NoticeReason.NOTICE_REASON_CONDITION_LOST);
         assertThat(run.getRound(ROUND_ID).getSettled()).isTrue();
     }
 
