@@ -132,6 +132,9 @@ A receipt cannot be redacted. An agent gets `receipt_withheld` if it has any rea
 A model that tested the console saw "No loss reported" at west, beside its abandoned pledge: only a committed pledge counted as lost. The round's page and the list now show the remainder as unknown (`ConsoleRetirementTest`).
 The command prints "WARNING: abandoned by west", and the audit lists the pledges as `ABANDONED` and states no remainder, so neither had the mistake.
 
+A model that tested that fix still saw "No loss reported" where the home had committed a pledge that was pending at west, because the view counts only accepted pledges.
+No notice follows a forwarded outcome, so the console now says of each one that its losses are not tracked. The same test covers it.
+
 ## What stays open
 
 - A receipt is part of one message and one block, so one above 4 MiB would need to be split and reassembled in the state: `forwardsNoReceiptAboveFourMebibytes`.
@@ -140,7 +143,6 @@ The command prints "WARNING: abandoned by west", and the audit lists the pledges
 - A member ignores an `OutcomeRequest` that precedes the round's announcement, which a partition or a full window can delay. If no other member has the outcome, the requester stays `ABANDONED`
   although that member gets the outcome later. A model that tested these fixes reproduced it with a partition on real processes. A fix has to store requests for unknown rounds, with a limit and an expiry,
   and was not attempted: `ignoresAnOutcomeRequestThatPrecedesTheAnnouncement`.
-- The console counts only accepted pledges as abandoned. The same model saw "No loss reported" in a browser where the home had committed a pledge that was still pending at west. The page does say that less may remain.
 
 ## Runs on real processes
 

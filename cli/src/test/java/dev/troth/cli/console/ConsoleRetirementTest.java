@@ -52,6 +52,8 @@ class ConsoleRetirementTest extends ConsoleScenario {
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText("#committed", "90 MW");
         browser.waitForNoText("main", "Abandoned by");
+        // The home may have committed a pledge that was still pending here.
+        browser.waitForText("#committed", "At the decision; declines are not subtracted");
 
         // Only rules version 4 takes a report whose home is retired.
         browser.editResponses("""

@@ -38,9 +38,14 @@ export function listAwaitedIds(session, round) {
   return isAwaitingDecision(session, round) ? [getOrganizationId(round.id)] : [];
 }
 
-/** Returns the kW of a finalized round that still hold, or undefined if its rules do not track them. */
+/** Returns the kW of a finalized round that still hold, or undefined if no notice would report a loss. */
 export function findRemainingKw(round) {
-  return round.remaining_kw ?? (announcesDeclines(round.rules_version) ? round.committed_kw : undefined);
+  const receivesNotices = announcesDeclines(round.rules_version) && !isOutcomeForwarded(round);
+  return round.remaining_kw ?? (receivesNotices ? round.committed_kw : undefined);
+}
+
+function isOutcomeForwarded(round) {
+  return round.status === 'FINALIZED' && (round.abandoned_by ?? []).includes(round.pledged_by);
 }
 
 /** Returns whether the home may not have received a known loss, or the round's rules do not make it report one. */
@@ -50,7 +55,7 @@ export function mayOmitLoss(session, round) {
 
 /** Returns whether a forwarded outcome may count pledges of the reporting organization, which get no effect. */
 export function hasOwnAbandonedPledge(round) {
-  return round.status === 'FINALIZED' && round.pledge_count > 0 && (round.abandoned_by ?? []).includes(round.pledged_by);
+  return isOutcomeForwarded(round) && round.pledge_count > 0;
 }
 
 export function hasStoodDown(session, round) {
