@@ -89,7 +89,7 @@ The argument does not cover such a client [if one of its URLs is a current membe
 
 **Found by** a model that reviewed the open bugs. If a client's first URL was a removed replica with a majority of its old epoch, that replica got the token, although another URL would have shown the removal.
 
-**Fix.** After the first majority of its first check, each SDK asks its other URLs together, and waits until they have answered or 300 ms have passed. A later epoch then needs its own majority.
+**Fix.** After the first majority of its first check, each SDK asks its other URLs together, and waits until they have answered or 300 ms have passed, or a quarter of the client's timeout if that is less. A later epoch then needs its own majority.
 
 | Decision | Reason |
 | --- | --- |
@@ -97,15 +97,19 @@ The argument does not cover such a client [if one of its URLs is a current membe
 | Only the first check | A renewal would otherwise open connections to every replica every 15 to 30 s, for each client of a fleet |
 | Only the client's own URLs | It may have no route to the URLs of a key set, and would wait in every process |
 | 300 ms | It covers a new connection and a request at a round trip of about 70 ms |
+| A quarter of the timeout | Java's failover pays the wait twice. It is not a share of the remaining time, because a slow first connection would then cancel the wait |
 
 **Cost** (argued). A client with several URLs makes one more TLS handshake with each, and its first call waits for the slowest. A refused connection costs nothing. A paused or unreachable replica costs 300 ms,
 and Java's first failover from it about twice that, because its probe's latency includes the wait. A lost host that runs at one of the URLs can now give a client an abandoned epoch from any position in the list.
 
-On processes and a loaded machine, a silent second or third URL raised the first call from about 0.1 s to about 0.4 s in both SDKs. With a timeout of 250 ms, that call nearly always failed, and often the next one too.
+**A regression.** The wait was first 300 ms with any timeout. A model that tested the fix found that, with a timeout of 250 ms and a silent second or third URL, the first call nearly always failed, and often the next one too.
+With the bound, that call took 0.09 to 0.11 s on processes in both SDKs, 0.15 to 0.18 s with a timeout of 500 ms, and about 0.35 s with 5 s.
+A client with a timeout under 1.2 s gives a current member less time to answer. A silent *first* URL still costs more than without the wait: Java's first call took 1.0 s instead of 0.4 s with a timeout of 5 s,
+and failed with 500 ms. With 250 ms it fails with or without the wait, but now the second call fails too.
 
 **What remains.** A current member that answers later, or is not among the URLs, does not help. Nor does it help a running client whose replica's majority is removed between two checks. `troth cluster` still accepts the first majority.
 
-**Tests.** `TrustTest.prefersTheLaterKeySetOfAnotherUrlToAMajorityOfAnOldEpoch` and `waitsForASilentUrlOnlyUntilATimeoutAndOnlyInTheFirstCheck`, and their counterparts in `test_membership.py`.
+**Tests.** `TrustTest.prefersTheLaterKeySetOfAnotherUrlToAMajorityOfAnOldEpoch` and `waitsForASilentUrlOnlyUntilATimeoutAndOnlyInTheFirstCheck`, `waitsForASilentUrlForAFractionOfAShortCallTimeout`, and their counterparts in `test_membership.py`.
 
 ## `troth cluster` made no check
 

@@ -94,14 +94,15 @@ class MembershipTest(unittest.TestCase):
             connection.connect.side_effect = ConnectionRefusedError
         return connection
 
-    def create_client(self, *indexes: int, rules_version: int = 3) -> Client:
+    def create_client(self, *indexes: int, rules_version: int = 3, timeout: float = 30) -> Client:
         members = [
             {"id": f"replica-{index}", "public_key": encode_base64(PUBLIC_KEYS[index]), "url": URLS[index]}
             for index in range(3)
         ]
         organization = {"id": "org-01", "key_set": {"members": members}}
         federation = Federation({"id": "grid", "rules_version": rules_version, "organizations": [organization]})
-        return Client(federation, "org-01", "secret", urls=[URLS[index] for index in indexes], failover_timeout=3600)
+        urls = [URLS[index] for index in indexes]
+        return Client(federation, "org-01", "secret", urls=urls, timeout=timeout, failover_timeout=3600)
 
     def test_sends_no_token_to_removed_replica(self) -> None:
         behaviors: dict[str, ProofHandler] = {
@@ -124,7 +125,7 @@ class MembershipTest(unittest.TestCase):
     def test_prefers_later_key_set_of_another_url_to_majority_of_old_epoch(self) -> None:
         self.handlers[0] = serve_proof(0, 0, 1)
         self.enterContext(mock.patch("troth._membership._OTHER_ADDRESSES_TIMEOUT_SECONDS", 3600))
-        self.create_client(0, 2, 3).get_resource("battery")
+        self.create_client(0, 2, 3, timeout=4 * 3600).get_resource("battery")
         self.assertEqual(self.token_receivers, [2])
 
     def test_stops_waiting_for_silent_url_and_asks_it_only_in_first_check(self) -> None:
@@ -143,6 +144,16 @@ class MembershipTest(unittest.TestCase):
         client.get_resource("battery")
         self.assertFalse(requested.acquire(blocking=False))
         self.assertEqual(self.token_receivers, [1, 1])
+
+    def test_waits_for_silent_url_for_fraction_of_short_call_timeout(self) -> None:
+        silent_thread = mock.Mock(join=self.advance_time)
+        self.enterContext(mock.patch("troth._membership.threading", wraps=threading, TIMEOUT_MAX=3600))
+        self.enterContext(mock.patch("troth._membership.threading.Thread", return_value=silent_thread))
+        for timeout, expected_wait in ((0.25, 0.0625), (30, 0.3)):
+            with self.subTest(timeout=timeout):
+                self.clock.return_value = 0
+                self.create_client(1, 2, timeout=timeout).get_resource("battery")
+                self.assertAlmostEqual(self.clock.return_value, expected_wait)
 
     def test_sends_no_token_while_only_minority_answers(self) -> None:
         self.handlers = [serve_proof(0, 0), *[mock.Mock(side_effect=ConnectionRefusedError)] * 3]

@@ -22,7 +22,7 @@ from .federation import Federation, KeyHistory
 _VALIDITY_SECONDS = 30.0
 # A replica waits this long, plus a round trip, for the other members' attestations.
 _SERVER_WAIT_SECONDS = 0.5
-# After the first majority, a new client waits this long for its other URLs.
+# After the first majority, a new client waits this long for its other URLs, or a quarter of its timeout.
 _OTHER_ADDRESSES_TIMEOUT_SECONDS = 0.3
 _PROOF_ERRORS = (OSError, http.client.HTTPException, ValueError, RecursionError, VerificationError)
 _MAX_RESPONSE_BYTES = 16 << 20
@@ -47,12 +47,14 @@ class MembershipGuard:
         federation: Federation,
         organization_id: str,
         state_directory: str | os.PathLike[str] | None,
+        call_timeout: float,
         addresses: Sequence[str],
         create_connection: ConnectionFactory,
     ) -> None:
         self._history = KeyHistory(federation, organization_id)
         self._store = KeyHistoryStore(self._history, state_directory)
         self._addresses = addresses
+        self._other_addresses_timeout = min(_OTHER_ADDRESSES_TIMEOUT_SECONDS, call_timeout / 4)
         self._last_shortfall: str | None = None
         self._create_connection = create_connection
         self._lock = threading.Lock()
@@ -113,7 +115,7 @@ class MembershipGuard:
 
     def _ask_other_addresses(self, tally: "_AttestationTally", descriptions: dict[str, str], deadline: float) -> None:
         """Asks the addresses without a description together. One may know that the attested key set has ended."""
-        timeout = max(0.001, min(_OTHER_ADDRESSES_TIMEOUT_SECONDS, deadline - time.monotonic()))
+        timeout = max(0.001, min(self._other_addresses_timeout, deadline - time.monotonic()))
         end_time = time.monotonic() + timeout
         known_epoch = self._history.key_set.epoch
         answers: dict[str, _Answer] = {}

@@ -92,7 +92,9 @@ class Client:
         ssl_context = ssl.create_default_context(cadata=federation.get_ca_certificate(organization_id))
         urls = federation.get_urls(organization_id) if urls is None else urls
         create_guard = (
-            partial(MembershipGuard, federation, organization_id, state_directory) if check_membership else None
+            partial(MembershipGuard, federation, organization_id, state_directory, timeout)
+            if check_membership
+            else None
         )
         self._transport = Transport(urls, token, ssl_context, failover_timeout, create_guard)
         self._federation = copy.deepcopy(federation)

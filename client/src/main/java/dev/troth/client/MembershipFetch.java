@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class MembershipFetch {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
-    /** From the first majority. Another URL may know that the attested key set has ended. */
-    private static final Duration OTHER_URLS_TIMEOUT = Duration.ofMillis(300);
-
     record Context(
             Federation federation,
             String organizationId,
@@ -66,6 +63,7 @@ final class MembershipFetch {
     record Result(KeyHistory history, String unconfirmedReason) {}
 
     private final Context context;
+    private final Duration otherUrlsTimeout;
     private final ProveMembershipRequest request;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
@@ -76,9 +74,10 @@ final class MembershipFetch {
     private boolean awaitsAllUrls;
     private boolean hadMajority;
 
-    /** With {@code awaitsAllUrls}, it asks the client's other URLs after a majority too, for up to {@link #OTHER_URLS_TIMEOUT}. */
-    MembershipFetch(Context context, KeyHistory history, boolean awaitsAllUrls) {
-        this.awaitsAllUrls = awaitsAllUrls;
+    /** After the first majority, it asks the client's other URLs for up to {@code otherUrlsTimeout}, which may be zero. */
+    MembershipFetch(Context context, KeyHistory history, Duration otherUrlsTimeout) {
+        this.otherUrlsTimeout = otherUrlsTimeout;
+        this.awaitsAllUrls = otherUrlsTimeout.isPositive();
         this.context = context;
         String nonce = UUID.randomUUID().toString();
         var challenge = new MembershipChallenge(context.federation().getId(), context.organizationId(), nonce);
@@ -148,7 +147,7 @@ final class MembershipFetch {
             return;
         }
         if (startsTimeout) {
-            context.factory().getScheduler().runLater(this::stopAwaitingAllUrls, OTHER_URLS_TIMEOUT);
+            context.factory().getScheduler().runLater(this::stopAwaitingAllUrls, otherUrlsTimeout);
         }
         for (String url : urls) {
             ReplicaChannel channel = context.factory().createChannel(URI.create(url), ReplicaChannel.Guard.NONE);

@@ -11,6 +11,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,10 +31,14 @@ final class MembershipGuard implements ReplicaChannel.Guard {
     /** No call waits for a renewal, so a slow link need not cost more connections. */
     private static final Duration RENEWAL_HEDGE_DELAY = Duration.ofSeconds(2);
 
+    /** From the first majority of the first check. Another URL may know that the attested key set has ended. */
+    private static final Duration MAX_OTHER_URLS_TIMEOUT = Duration.ofMillis(300);
+
     private record Confirmation(CompletableFuture<MembershipView> view, long startNanos) {}
 
     private final MembershipFetch.Context context;
     private final Scheduler scheduler;
+    private final Duration otherUrlsTimeout;
     private volatile @Nullable Confirmation confirmation;
 
     // Guarded by this.
@@ -44,16 +49,18 @@ final class MembershipGuard implements ReplicaChannel.Guard {
     private String lastUnconfirmedReason = "";
     private boolean closed;
 
-    /** {@code history} has the epoch 0 of {@code organizationId}. */
+    /** {@code history} has the epoch 0 of {@code organizationId}. A silent URL costs at most a quarter of {@code callTimeout}. */
     MembershipGuard(
             Federation federation,
             String organizationId,
             KeyHistory history,
             KeyHistoryStore store,
             List<URI> urls,
-            ChannelFactory factory) {
+            ChannelFactory factory,
+            Duration callTimeout) {
         this.context = new MembershipFetch.Context(federation, organizationId, store, urls, factory);
         this.scheduler = factory.getScheduler();
+        this.otherUrlsTimeout = Collections.min(List.of(MAX_OTHER_URLS_TIMEOUT, callTimeout.dividedBy(4)));
         this.history = history;
     }
 
@@ -119,7 +126,8 @@ final class MembershipGuard implements ReplicaChannel.Guard {
             if (lastResult != null && (openFetch != null || nowNanos - lastEndNanos < RETRY_INTERVAL.toNanos())) {
                 return lastResult;
             }
-            openFetch = fetch = new MembershipFetch(context, history, /* awaitsAllUrls= */ confirmation == null);
+            openFetch = fetch =
+                    new MembershipFetch(context, history, confirmation == null ? otherUrlsTimeout : Duration.ZERO);
             lastResult = result = fetch.getResult().thenApply(fetched -> storeResult(fetched, nowNanos));
             if (closed) {
                 fetch.finish();

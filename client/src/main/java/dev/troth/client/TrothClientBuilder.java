@@ -155,7 +155,7 @@ public final class TrothClientBuilder {
                 (url, eventLoop) -> ReplicaChannel.createConnection(url, sslContext, eventLoop), scheduler);
         var guard = history == null
                 ? null
-                : new MembershipGuard(federation, own.getId(), history, store, parsedUrls, factory);
+                : new MembershipGuard(federation, own.getId(), history, store, parsedUrls, factory, timeout);
         return new TrothClient(
                 new ReplicaPool(parsedUrls, factory, guard, token, failoverTimeout),
                 token,

@@ -346,6 +346,18 @@ class TrustTest {
         }
     }
 
+    @Test
+    void waitsForASilentUrlForAFractionOfAShortCallTimeout() {
+        replicas.get(2).paused = true;
+        // Neither the call's timeout nor a wait of 150 ms or more elapses.
+        clock.suspendsShortTimeouts = true;
+        try (var client = newBuilder(1, 2, 3).setTimeout(Duration.ofMillis(250)).build()) {
+            assertThat(client.getStatus())
+                    .succeedsWithin(Duration.ofSeconds(60))
+                    .returns(true, status -> status.getReady());
+        }
+    }
+
     /** It passes only while its fault exists: this state directory lacks epoch 1, and no URL that has it answers. See journal/sdk-trust-anchors.md. */
     @Test
     @Tag("known-issue")
