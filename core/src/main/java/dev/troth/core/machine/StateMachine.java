@@ -267,6 +267,9 @@ public final class StateMachine {
         if (rules.has(Feature.COMPLETE_ESCROW_LOG) && !previousRules.has(Feature.COMPLETE_ESCROW_LOG)) {
             actors.escrow.logState();
         }
+        if (rules.has(Feature.UNSUPPORTIVE_RETIRED_OWNERS) && !previousRules.has(Feature.UNSUPPORTIVE_RETIRED_OWNERS)) {
+            actors.rounds.reevaluateDeferredEffects();
+        }
         // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
         if (input.storedHeight > evictedHeight) {
             evictedHeight = input.storedHeight;
