@@ -31,5 +31,29 @@ The lost host then counts like one with fewer blocks.
 
 **Test.** `SiteRecoveryTest.servesAfterAGroupRestartBesideALostHostWithMoreBlocks`.
 
-**What remains** (by reading). The height still counts if the disk is a restored backup, which has no term, or was lost between two recoveries from one state. If the lost host halts or stops before a member has heard it, that member
-waits for it or for a declaration, as beside any dead replica.
+**What remains.** The height still counts in two cases, because no term shows that the blocks were abandoned. The members wait, and a declaration's refusal advises declaring the abandoned disk. Neither has had an attempt at a fix.
+
+| The disk with more blocks | Result in the simulator | Test in `SiteRecoveryTest` |
+| --- | --- | --- |
+| A restored backup, which has no term | The group serves once that data directory is erased | `waitsAfterAGroupRestartBesideAnAbandonedBackupWithMoreBlocks` |
+| A host that was lost between two recoveries from one state | It also sends its abandoned messages. Once it is erased, the peer's certificate halts the members | `waitsAfterAGroupRestartBesideAHostThatWasLostBetweenTwoRecoveriesAndSendsItsMessages` |
+
+If the lost host halts or stops before a member has heard it, that member waits for it or for a declaration, as beside any dead replica (by reading).
+
+## A lost host counted as a kept disk
+
+**Found by** a model that tested the previous fix. Both faults already occurred if the lost host had fewer blocks than the recovered log. That fix extended them to one with more.
+
+**Symptoms.** After a site recovery, all three members start together: the survivor, a lost host and an empty disk.
+
+1. The survivor and the empty disk joined without an operator, and lost a write that only the two temporary hosts had acknowledged.
+2. If the empty disk was on a new machine, a second `recover-site` passed. The lost host then sent its abandoned messages, and the peer's certificate halted the members.
+
+**Causes.** The lost host answers that it has kept its disk, so the handshake counted only one lost disk of three. And `recover-site` declares the disk of every process that has answered, which ends a lost host's refusal to join.
+
+**Fix.** The same comparison of terms now also counts that answer as a lost disk, and makes `recover-site` refuse until that data directory is moved away.
+
+**Tests.** `SiteRecoveryTest.countsALostHostAsALostDisk` and `refusesASecondRecoveryUntilALostHostIsErased`, each with fewer and with more blocks.
+On processes, the first symptom occurred before the fix. After it, the members waited, and `recover-site` refused until the directory was erased. The second symptom was shown only in the simulator.
+
+**Cost.** Such a group now waits for an operator. **What remains** (by reading): if no log that answers has an entry from after the recovery, the comparison cannot detect the lost host.

@@ -77,6 +77,11 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
             if (entry.getValue().getRecovered()) {
                 return entry.getKey() + " still takes part in the group. Restart that replica first";
             }
+            // The declaration would cover that disk too, and it would send its abandoned messages.
+            if (entry.getValue().getCertifiedHeight() > 0 && recovery.isFromBeforeSiteRecovery(entry.getValue())) {
+                return "the disk of " + entry.getKey() + " is from before a site recovery, and may have blocks that the"
+                        + " organization has abandoned. Move its data directory away, and restart it";
+            }
         }
         if (recovery.getCertifiedHeight() == 0) {
             return "no replica that has answered it has a certified block. Start the survivor, or restore a backup";

@@ -253,13 +253,17 @@ final class Recovery {
 
     /** Omits an answer from before a site recovery that a log has continued: its blocks are in that log, or were abandoned. */
     long getCertifiedHeight() {
-        int lastLogTerm = findLatestState().getLastLogTerm();
         return answers.values().stream()
-                // A restored backup has no term, and may have blocks from after the recovery.
-                .filter(answer ->
-                        answer.getTerm() == 0 || !GroupMember.hasSiteRecoveryBetween(answer.getTerm(), lastLogTerm))
+                .filter(answer -> !isFromBeforeSiteRecovery(answer))
                 .mapToLong(RaftReplicaState::getCertifiedHeight)
                 .reduce(ownState.getCertifiedHeight(), Math::max);
+    }
+
+    /** Returns false for a restored backup, which has no term, and may have blocks from after the recovery. */
+    boolean isFromBeforeSiteRecovery(RaftReplicaState state) {
+        return state.getTerm() > 0
+                && GroupMember.hasSiteRecoveryBetween(
+                        state.getTerm(), findLatestState().getLastLogTerm());
     }
 
     /** Returns a position that covers every entry that the answers show to be committed. */
@@ -395,8 +399,13 @@ final class Recovery {
         return voterIds.stream()
                 .filter(id -> id.equals(replicaId)
                         ? !firstStartSeen && isDiskless(ownState)
-                        : isDiskless(answers.getOrDefault(id, RaftReplicaState.getDefaultInstance())))
+                        : isDisklessAnswer(answers.getOrDefault(id, RaftReplicaState.getDefaultInstance())))
                 .toList();
+    }
+
+    /** A host that a site recovery has replaced lacks every entry that its replacement has acknowledged. */
+    private boolean isDisklessAnswer(RaftReplicaState answer) {
+        return isDiskless(answer) || isFromBeforeSiteRecovery(answer);
     }
 
     /** A log that is still being refilled counts as lost, unless another is known to hold everything that it lacks. */

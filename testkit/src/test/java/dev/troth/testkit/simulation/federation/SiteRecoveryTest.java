@@ -982,6 +982,106 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThat(call(survivor, submit("after")).hasReceipt()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void countsALostHostAsALostDisk(int laterBlockCount) {
+        SimulatedStorage.Snapshot lostDisk = recoverWithoutUnseenMessage(laterBlockCount);
+        network.isolate(List.of(survivor.getMachine()));
+        simulation.runFor(ofSeconds(5));
+        call(restored.getFirst(), putResource("acknowledged"));
+
+        restartGroupWithLostDiskAndEmptyDisk(lostDisk);
+
+        for (SimulatedReplica replica : List.of(survivor, restored.getLast())) {
+            assertThat(replica.getStatus().getWaitReason()).contains("have lost their disks");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void refusesASecondRecoveryUntilALostHostIsErased(int laterBlockCount) {
+        restartGroupWithLostDiskAndEmptyDisk(recoverWithoutUnseenMessage(laterBlockCount));
+        SimulatedReplica lostHost = restored.getFirst();
+        long receivedHeight = getReceivedHeight();
+
+        assertThatThrownBy(() -> await(recoverSite(survivor)))
+                .hasMessageContaining("the disk of " + lostHost.getId() + " is from before a site recovery");
+        simulation.runFor(ofSeconds(10));
+        assertThat(getReceivedHeight()).isEqualTo(receivedHeight);
+
+        restartWithEmptyDisk(lostHost);
+        await(recoverSite(survivor));
+        assertThatPledgesClear();
+    }
+
+    /** Passes only while the handshake requires the abandoned blocks of a restored backup, which has no term. */
+    @Test
+    @Tag("known-issue")
+    void waitsAfterAGroupRestartBesideAnAbandonedBackupWithMoreBlocks() {
+        SimulatedStorage.Snapshot backup = recoverWithoutUnseenMessage(/* laterBlockCount= */ 0);
+        List<Runnable> restarts = Stream.of(survivor, restored.getLast())
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList();
+        restoreBackup(restored.getFirst(), backup);
+
+        restarts.forEach(Runnable::run);
+
+        assertThatSurvivorRequiresAbandonedBlocks();
+        restartWithEmptyDisk(restored.getFirst());
+        assertThatPledgesClear();
+    }
+
+    /** Passes only while the terms of two recoveries from one state are too close to show that the first was abandoned. */
+    @Test
+    @Tag("known-issue")
+    void waitsAfterAGroupRestartBesideAHostThatWasLostBetweenTwoRecoveriesAndSendsItsMessages() {
+        SimulatedStorage.Snapshot lostDisk = recoverTwiceFromOneState(/* clockOffset= */ Duration.ZERO);
+        assertThat(getReceivedHeight()).isLessThanOrEqualTo(survivor.getStatus().getCertifiedHeight());
+
+        restartGroupWithLostDisk(lostDisk);
+
+        assertThatSurvivorRequiresAbandonedBlocks();
+        assertThat(getReceivedHeight()).isGreaterThan(survivor.getStatus().getCertifiedHeight());
+    }
+
+    private void assertThatSurvivorRequiresAbandonedBlocks() {
+        simulation.runFor(ofSeconds(15));
+        assertThat(survivor.getStatus().getRole()).isEqualTo(ReplicaRole.REPLICA_ROLE_RECOVERING);
+        assertThatThrownBy(() -> await(declare(survivor, createRequest())))
+                .hasMessageContaining(
+                        "Declare the disk of " + restored.getFirst().getId() + " first");
+    }
+
+    /** Returns the disk of {@link #certifyUnseenMessage}. */
+    private SimulatedStorage.Snapshot recoverWithoutUnseenMessage(int laterBlockCount) {
+        SimulatedStorage.Snapshot lostDisk = certifyUnseenMessage();
+        losePair();
+        restorePair();
+        await(recoverSite(survivor));
+        waitUntilRecovered();
+        appendBlocks(survivor, "continued", laterBlockCount);
+        simulation.runFor(ofSeconds(2));
+        return lostDisk;
+    }
+
+    private void restartGroupWithLostDiskAndEmptyDisk(SimulatedStorage.Snapshot lostDisk) {
+        List<Runnable> restarts = Stream.concat(Stream.of(survivor), restored.stream())
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList();
+        restoreMachine(restored.getFirst(), lostDisk);
+        restored.getLast().getMachine().getStorage().erase();
+        network.heal();
+        restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(15));
+    }
+
+    private void restartWithEmptyDisk(SimulatedReplica replica) {
+        Runnable restart = replica.beginOutage(SimulatedMachine::losePower);
+        replica.getMachine().getStorage().erase();
+        restart.run();
+        simulation.runFor(ofSeconds(5));
+    }
+
     @Test
     void ignoresTheKeySetOfALostHostThatStartsAgain() {
         SimulatedStorage.Snapshot lostDisk = abandonKeySet();
