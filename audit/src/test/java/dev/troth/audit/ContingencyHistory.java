@@ -17,12 +17,16 @@ final class ContingencyHistory extends ScriptedHistory {
     static final String COVERED_ROUND = "a:covered";
     static final String SILENT_ROUND = "a:silent";
 
-    private ContingencyHistory() {
-        super(Rules.VERSION_4, _ -> {});
+    private ContingencyHistory(Rules rules) {
+        super(rules, _ -> {});
     }
 
     static ContingencyHistory run() {
-        ContingencyHistory history = new ContingencyHistory();
+        return run(Rules.VERSION_4);
+    }
+
+    static ContingencyHistory run(Rules rules) {
+        ContingencyHistory history = new ContingencyHistory(rules);
         for (ScriptedOrganization organization : history.organizations) {
             organization.start(history.getFederation(), history.timeMillis);
             history.execute(organization, createResource("plant"), createResource("spare"));

@@ -23,6 +23,8 @@ public final class Fixtures {
     public static final Path CONTINGENCY_DIRECTORY = DIRECTORY.resolveSibling("rules-4-contingency");
     static final Path PARTICIPANT_BUNDLE_FILE = CONTINGENCY_DIRECTORY.resolve("covered.participant");
     public static final Path HISTORY_INDEX_FILE = CONTINGENCY_DIRECTORY.resolve("c.index");
+    static final Path FORWARDING_DIRECTORY = DIRECTORY.resolveSibling("rules-5-forwarding");
+    public static final Path VERSION_5_INDEX_FILE = DIRECTORY.resolveSibling("rules-5-contingency/c.index");
 
     private Fixtures() {}
 
@@ -65,17 +67,32 @@ public final class Fixtures {
         writeMissingFixtures(Rules.VERSION_1, Rules.VERSION_2);
         writeMissingFixtures(Rules.VERSION_2, Rules.VERSION_3);
         writeMissingFixtures(Rules.VERSION_3, Rules.VERSION_4);
-        if (Files.notExists(CONTINGENCY_DIRECTORY)) {
-            ContingencyHistory history = ContingencyHistory.run();
-            writeHistory(
-                    CONTINGENCY_DIRECTORY, history, ContingencyHistory.COVERED_ROUND, ContingencyHistory.SILENT_ROUND);
+        writeMissingFixtures(Rules.VERSION_4, Rules.VERSION_5);
+        writeMissingContingencies(Rules.VERSION_4);
+        writeMissingContingencies(Rules.VERSION_5);
+        if (Files.notExists(FORWARDING_DIRECTORY)) {
+            ForwardingHistory history = ForwardingHistory.run();
+            writeHistory(FORWARDING_DIRECTORY, history, ForwardingHistory.EXPIRING_ROUND);
             Files.write(
-                    PARTICIPANT_BUNDLE_FILE,
+                    FORWARDING_DIRECTORY.resolve("forwarded.participant"),
+                    history.b
+                            .exportAsParticipant(ForwardingHistory.FORWARDED_ROUND)
+                            .toByteArray());
+        }
+    }
+
+    private static void writeMissingContingencies(Rules rules) throws IOException, VerificationException {
+        Path directory = DIRECTORY.resolveSibling("rules-" + rules.getVersion() + "-contingency");
+        if (Files.notExists(directory)) {
+            ContingencyHistory history = ContingencyHistory.run(rules);
+            writeHistory(directory, history, ContingencyHistory.COVERED_ROUND, ContingencyHistory.SILENT_ROUND);
+            Files.write(
+                    directory.resolve(PARTICIPANT_BUNDLE_FILE.getFileName()),
                     history.c
                             .exportAsParticipant(ContingencyHistory.COVERED_ROUND)
                             .toByteArray());
             HistoryIndexer.updateIndex(
-                    HISTORY_INDEX_FILE,
+                    directory.resolve(HISTORY_INDEX_FILE.getFileName()),
                     history.getFederation(),
                     history.c::readBlock,
                     history.c.getBlocks().size());

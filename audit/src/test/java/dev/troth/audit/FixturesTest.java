@@ -27,6 +27,7 @@ import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Organization;
+import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** If one of these tests fails, the change makes released logs unreadable and needs a new rules version. */
 class FixturesTest {
@@ -80,7 +82,12 @@ class FixturesTest {
         "rules-4, 12, 14, 3, 5",
         "rules-4-closing, 10, 9, 0, 2",
         "rules-3-to-4, 12, 14, 3, 4",
-        "rules-4-contingency, 2, 3, 0, 2"
+        "rules-4-contingency, 2, 3, 0, 2",
+        "rules-5, 12, 14, 3, 5",
+        "rules-5-closing, 10, 9, 0, 2",
+        "rules-4-to-5, 12, 14, 3, 4",
+        "rules-5-contingency, 2, 3, 0, 2",
+        "rules-5-forwarding, 2, 2, 1, 1"
     })
     void auditsTheArchivesAndBundlesOfLaterVersions(
             String name, int roundCount, int effectCount, int unissuedCount, int bundleCount) throws Exception {
@@ -115,10 +122,33 @@ class FixturesTest {
     }
 
     @Test
-    void verifiesAParticipantsBundle() throws Exception {
-        VerifiedParticipation verified = ParticipantVerifier.verify(
-                Fixtures.readFederation(Fixtures.CONTINGENCY_DIRECTORY),
-                ByteString.copyFrom(Files.readAllBytes(Fixtures.PARTICIPANT_BUNDLE_FILE)));
+    void holdsTheEventsThatVersion5Adds() throws VerificationException {
+        auditArchives(Fixtures.FORWARDING_DIRECTORY);
+
+        assertThat(observed)
+                .contains(
+                        RoundEvent.KindCase.VALIDITY_REPORTED,
+                        RoundEvent.KindCase.OWNER_REACHABILITY_CHANGED,
+                        ParticipationEvent.KindCase.OUTCOME_LEARNED,
+                        ParticipationEvent.KindCase.LOSSES_REPORTED);
+    }
+
+    @Test
+    void verifiesAParticipantsBundleWithAForwardedOutcome() throws Exception {
+        VerifiedParticipation verified =
+                verifyParticipantBundle(Fixtures.FORWARDING_DIRECTORY.resolve("forwarded.participant"));
+
+        assertThat(verified.disagreements()).isEmpty();
+        assertThat(ParticipationExplainer.explain(verified).getPledgesList())
+                .extracting(PledgeExplanation::getDisposition)
+                .containsExactly(Disposition.DISPOSITION_ABANDONED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rules-4-contingency", "rules-5-contingency"})
+    void verifiesAParticipantsBundle(String name) throws Exception {
+        VerifiedParticipation verified = verifyParticipantBundle(
+                Fixtures.DIRECTORY.resolveSibling(name).resolve(Fixtures.PARTICIPANT_BUNDLE_FILE.getFileName()));
 
         assertThat(verified.disagreements()).isEmpty();
         assertThat(ParticipationExplainer.explain(verified).getPledgesList())
@@ -190,8 +220,14 @@ class FixturesTest {
                 event.getRound().getKindCase(),
                 event.getRound().getDecided().getSummary().getAbortReason(),
                 event.getEscrow().getKindCase(),
+                event.getParticipation().getKindCase(),
                 event.getEscrow().getLockChanged().getState(),
                 event.getEscrow().getResolved().getDisposition()));
+    }
+
+    private static VerifiedParticipation verifyParticipantBundle(Path file) throws IOException, VerificationException {
+        return ParticipantVerifier.verify(
+                Fixtures.readFederation(file.getParent()), ByteString.copyFrom(Files.readAllBytes(file)));
     }
 
     private static VerifiedRound verifyClosingBundle(String roundId) throws IOException, VerificationException {

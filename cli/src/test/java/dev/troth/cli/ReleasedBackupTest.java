@@ -26,7 +26,9 @@ class ReleasedBackupTest {
         "0.3.0, 29, 2c00e07c972580dc8285a8a4287f392c3098d5cc81fdd4ce646e0384e340048f,"
                 + " 2913ae3b2602b657d4d546a3835bf22a65451b60e868612fa3aae03606c84b0c",
         "0.4.0, 12, 5f6e46ef0a503e7a44487c6706d35b040ce3f81919bb26c76099e93c36145d74,"
-                + " c3faba76062fb085362381530ad0a33cd99d2347d8fb68e2e290e400e94d9bd5"
+                + " c3faba76062fb085362381530ad0a33cd99d2347d8fb68e2e290e400e94d9bd5",
+        "0.5.0, 10, 11ceb41288083c15cf363efd8ef87e54e241fa85954f0a3d175f39ba08a2a33f,"
+                + " 141785fd9278054f13b875cd583f7ef789970e85575729922bc434784bf17fbd"
     })
     void restoresAndReplaysToTheStateThatTheReleaseComputed(
             String release, int blockCount, String headerHash, String stateDigest, @TempDir Path directory)

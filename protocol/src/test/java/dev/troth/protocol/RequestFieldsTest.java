@@ -19,15 +19,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class RequestFieldsTest {
-    private static final int RELEASED_RULES_VERSION = 4;
+    private static final int RELEASED_RULES_VERSION = 5;
 
     /** The client sends these without reading the rules version, so {@code since_rules} does not guard their fields. */
     private static final Set<String> UNCHECKED_METHODS =
             Set.of("GetStatus", "DeclareDiskIntact", "ProveMembership", "WatchOutcomes", "ExportRound");
 
     /**
-     * The resource lists the requests of release 0.4.0, with the {@code since_rules} of each field that has one. That
-     * release ignores an unknown field. WireSchemaTest covers the commands.
+     * The resource lists the requests of release 0.5.0, which are those of 0.4.0, with the {@code since_rules} of each field
+     * that has one. A release ignores an unknown field. WireSchemaTest covers the commands.
      */
     @Test
     void everyNewRequestFieldHasAGuard() throws IOException {

@@ -87,7 +87,16 @@ class HistoryIndexTest {
 
     @Test
     void readsTheIndexOfRelease040() throws Exception {
-        Files.copy(Fixtures.HISTORY_INDEX_FILE, getFile());
+        checkReleasedIndex(Fixtures.HISTORY_INDEX_FILE);
+    }
+
+    @Test
+    void readsTheIndexOfRelease050() throws Exception {
+        checkReleasedIndex(Fixtures.VERSION_5_INDEX_FILE);
+    }
+
+    private void checkReleasedIndex(Path fixtureFile) throws Exception {
+        Files.copy(fixtureFile, getFile());
 
         assertThat(query((queries, csv) -> queries.writePledges(null, null, csv)))
                 .filteredOn(row -> row.get("disposition").equals("COMMITTED"))

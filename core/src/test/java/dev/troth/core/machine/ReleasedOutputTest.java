@@ -20,7 +20,7 @@ class ReleasedOutputTest {
     private static final int SEED_COUNT = 150;
 
     @ParameterizedTest
-    @CsvSource({"VERSION_1, 0", "VERSION_2, 19", "VERSION_3, 48", "VERSION_4, 68"})
+    @CsvSource({"VERSION_1, 0", "VERSION_2, 19", "VERSION_3, 48", "VERSION_4, 68", "VERSION_5, 101"})
     void keepsTheFeaturesOfTheRelease(Rules rules, int featureCount) {
         assertThat(Feature.values()).filteredOn(rules::has).hasSize(featureCount);
     }
@@ -193,7 +193,7 @@ class ReleasedOutputTest {
                 .isEqualTo(expected);
     }
 
-    private static TestFederation runUpTo(
+    static TestFederation runUpTo(
             Rules lastRules, long seed, TestFederation federation, boolean faulty, Runnable workload) {
         federation.scheduleUpgrades(seed, lastRules);
         if (faulty) {
@@ -203,8 +203,12 @@ class ReleasedOutputTest {
         return federation;
     }
 
-    static long computeChecksum(LongFunction<TestFederation> runSeed) {
-        long[] values = LongStream.range(0, SEED_COUNT)
+    private static long computeChecksum(LongFunction<TestFederation> runSeed) {
+        return computeChecksum(SEED_COUNT, runSeed);
+    }
+
+    static long computeChecksum(int seedCount, LongFunction<TestFederation> runSeed) {
+        long[] values = LongStream.range(0, seedCount)
                 .parallel()
                 .flatMap(seed -> runSeed.apply(seed).getOrganizations().stream()
                         .mapToLong(organization -> organization.outputChecksum.getValue()))

@@ -1,47 +1,8 @@
 package dev.troth.core.machine;
 
-import static dev.troth.core.machine.ReleasedOutputTest.computeChecksum;
-import static dev.troth.core.machine.Requests.ADMIN;
-import static dev.troth.core.machine.Requests.AGENT;
-import static dev.troth.core.machine.Requests.DEADLINE;
-import static dev.troth.core.machine.Requests.HOUR;
-import static dev.troth.core.machine.Requests.OPERATOR;
-import static dev.troth.core.machine.Requests.START;
-import static dev.troth.core.machine.Requests.createCaller;
-import static dev.troth.core.machine.Requests.createFirm;
-import static dev.troth.core.machine.Requests.createOpen;
-import static dev.troth.core.machine.Requests.createPut;
-import static dev.troth.core.machine.Requests.createResourceTerms;
-import static dev.troth.core.machine.Requests.createResponse;
-import static dev.troth.core.machine.Requests.createRetire;
-import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createShared;
-import static dev.troth.core.machine.Requests.createSubmit;
-import static dev.troth.core.machine.Requests.createWindowAtOffsets;
-import static dev.troth.core.machine.Requests.createWithdraw;
-import static dev.troth.core.machine.Requests.getRefusal;
-import static dev.troth.core.machine.Requests.requirePledge;
-import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
-import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.rules.Rules;
-import dev.troth.ledger.hash.Hashes;
-import dev.troth.proto.Caller;
-import dev.troth.proto.Command;
-import dev.troth.proto.DeleteResourceRequest;
-import dev.troth.proto.Organization;
-import dev.troth.proto.PledgeTerms;
-import dev.troth.proto.RegisterToken;
-import dev.troth.proto.RevokeTokenRequest;
-import dev.troth.proto.Role;
-import dev.troth.proto.RoundEvent.KindCase;
-import dev.troth.proto.RoundTerms;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,312 +12,62 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Release 0.4.0 computed the expected checksums.
  */
 class ReleasedVersion4Test {
-    private static final Rules RULES = Rules.VERSION_4;
-    private static final List<String> ORGANIZATION_IDS = List.of("east", "home", "west");
-    private static final long REPLY_MILLIS = 100;
+    private final ReleasedHistories histories = new ReleasedHistories(Rules.VERSION_4, 150);
 
     @ParameterizedTest
     @CsvSource({"false, -2325564688751315535", "true, -1068438852917341932"})
     void matchesWhenRoundsContendWhileClosing(boolean hasBurstLimits, long expected) {
-        assertThat(computeChecksum(seed -> {
-                    var workload = new ClosingWorkload(
-                            seed, RULES, hasBurstLimits ? TestFederation.BURST_LIMITS : EscrowLimits.DEFAULT);
-                    workload.run();
-                    return workload.federation;
-                }))
-                .isEqualTo(expected);
+        assertThat(histories.runContendedClosing(hasBurstLimits)).isEqualTo(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"false, -1581238355216456410", "true, -6640938334742470795"})
     void matchesWhenAnOrganizationIsRetired(boolean postponesRounds, long expected) {
-        assertThat(computeChecksum(seed -> {
-                    var workload = new ContingencyWorkload(seed, RULES, EscrowLimits.DEFAULT);
-                    TestFederation federation = workload.federation;
-                    if (postponesRounds) {
-                        federation.postponeRounds(seed);
-                    }
-                    var random = new SplittableRandom(~seed);
-                    for (String id : List.of("a", "b", "c")) {
-                        federation.scheduleAction(
-                                DEADLINE + 10_000 + random.nextInt(-200, seed % 2 == 0 ? 300 : 30_000),
-                                () -> federation.execute(id, ADMIN, createRetire("d")));
-                    }
-                    workload.run();
-                    return federation;
-                }))
-                .isEqualTo(expected);
+        assertThat(histories.runRetirements(postponesRounds)).isEqualTo(expected);
     }
 
-    /** Each seed has one round with 4 to 40 priced pledges. */
     @Test
     void matchesOnCapsHardLimitsAndStandbyCalls() {
-        assertThat(computeChecksum(seed -> runPricedRounds(seed, 1, 4 + (int) (seed % 37))))
-                .isEqualTo(7870384998424535874L);
+        assertThat(histories.runCapsAndStandbyCalls()).isEqualTo(7870384998424535874L);
     }
 
     @Test
     void matchesWhenManyRoundsShareADeadline() {
-        TestFederation federation = runPricedRounds(1, 600, 8);
-
-        assertThat(federation.getOrganization("home").events)
-                .extracting(event -> event.getRound().getKindCase())
-                .contains(KindCase.STANDBY_CALLED, KindCase.STOOD_DOWN, KindCase.WARNING_SENT, KindCase.NOTICE_SENT);
-        assertThat(computeFinalChecksum(federation)).isEqualTo(2877705942345L);
+        assertThat(histories.runCommonDeadline()).isEqualTo(2877705942345L);
     }
 
     @Test
     void matchesOnRoundsOf300Pledges() {
-        assertThat(computeFinalChecksum(runPricedRounds(2, 8, 300))).isEqualTo(3805551432248L);
+        assertThat(histories.runLargeRounds()).isEqualTo(3805551432248L);
     }
 
     @Test
     void matchesOnTokensThatExpireOrAreRevoked() {
-        TestFederation federation = createFederation(1);
-        Caller contractor = createCaller("contractor", Role.ROLE_ADMIN);
-        executeCommand(federation, ADMIN, createRegistration(contractor, START + HOUR));
-        executeCommand(federation, contractor, createRegistration(createCaller("lasting", Role.ROLE_ADMIN), 0));
-        executeCommand(
-                federation, contractor, createRegistration(createCaller("later", Role.ROLE_AGENT), START + 2 * HOUR));
-        for (int generation = 1; generation <= 3; generation++) {
-            for (int index = 0; index < 300; index++) {
-                String name = "agent-" + generation + "-" + index;
-                long expiresAtMillis = index % 2 == 0 ? 0 : federation.getTimeMillis() + HOUR;
-                executeCommand(
-                        federation, ADMIN, createRegistration(createCaller(name, Role.ROLE_AGENT), expiresAtMillis));
-                if (index % 3 == 0) {
-                    executeCommand(
-                            federation,
-                            ADMIN,
-                            Command.newBuilder()
-                                    .setRevokeToken(
-                                            RevokeTokenRequest.newBuilder().setName(name))
-                                    .build());
-                }
-            }
-            federation.storeCheckpoints();
-            federation.runFor(40 * 24 * HOUR);
-        }
-        executeCommand(federation, ADMIN, createRegistration(contractor, 0));
-
-        assertThat(computeFinalChecksum(federation)).isEqualTo(3639094876465L);
+        assertThat(histories.runTokenChanges()).isEqualTo(3639094876465L);
     }
 
     @Test
     void matchesOnDeletionsAndAnAdmission() {
-        TestFederation federation = runPricedRounds(3, 3, 12, /* waitsForWindowEnd= */ false);
-        for (int index = 0; index < 12; index++) {
-            executeCommand(federation, AGENT, createResponse("home:p" + index, EFFECT_RESPONSE_DECLINED));
-            executeCommand(
-                    federation,
-                    ADMIN,
-                    Command.newBuilder()
-                            .setDeleteResource(DeleteResourceRequest.newBuilder()
-                                    .setName("plant" + index)
-                                    .setIfVersion(1))
-                            .build());
-        }
-        executeCommand(
-                federation,
-                ADMIN,
-                Command.newBuilder()
-                        .setAddOrganization(
-                                Organization.newBuilder().setId("south").setKeySet(OrganizationTest.createKeySet(0)))
-                        .build());
-        RoundTerms.Builder terms = createRoundTerms(1).setDeadlineMillis(federation.getTimeMillis() + 10_000);
-        executeCommand(federation, OPERATOR, createOpen("home:after-admission", terms));
-        federation.storeCheckpoints();
-
-        assertThat(computeFinalChecksum(federation)).isEqualTo(2384271606181L);
+        assertThat(histories.runDeletionsAndAdmission()).isEqualTo(2384271606181L);
     }
 
     @Test
     void matchesOnADefaultAudienceWithAnOlderMember() {
-        var federation = new TestFederation(1, Rules.VERSION_3, "home", "east");
-        federation.getOrganization("home").rules = RULES;
-        executeCommand(federation, OPERATOR, createOpen("home:peak", createRoundTerms(1)));
-
-        assertThat(computeFinalChecksum(federation)).isEqualTo(25838332673L);
+        assertThat(histories.runDefaultAudienceWithOlderMember()).isEqualTo(25838332673L);
     }
 
     @Test
     void matchesOnAKeyChangeDuringARetirement() {
-        TestFederation federation = createFederation(1);
-        executeCommands(
-                federation, "home", OPERATOR, 2_500, index -> createOpen("home:r" + index, createRoundTerms(10)));
-        federation.runFor(1_000);
-        Command change = Command.newBuilder()
-                .setChangeKeySet(OrganizationTest.createKeySet(1))
-                .build();
-        federation.executeCommands("west", ADMIN, List.of(createRetire("home"), change));
-        federation.runFor(10_000);
-
-        assertThat(computeFinalChecksum(federation)).isEqualTo(3076274807414L);
+        assertThat(histories.runKeyChangeDuringRetirement()).isEqualTo(3076274807414L);
     }
 
     @Test
     void matchesOnAFirmPledgeBesideSharedOnesAndAnOperatorsWithdrawal() {
-        TestFederation federation = createFederation(1);
-        executeCommand(federation, ADMIN, createPut("home:battery", createResourceTerms(100)));
-        for (int index = 0; index < 3; index++) {
-            federation.openRound("home:r" + index, createRoundTerms(45).setDeadlineMillis(DEADLINE + 10_000L * index));
-        }
-        executeCommand(federation, AGENT, createSubmit("home:r0", "committed", createShared("home:battery", 50)));
-        executeCommand(federation, AGENT, createSubmit("home:r1", "small", createShared("home:battery", 10)));
-        executeCommand(federation, AGENT, createSubmit("home:r1", "large", createShared("home:battery", 45)));
-        federation.runUntil(DEADLINE + 500);
-        executeCommand(federation, AGENT, createSubmit("home:r2", "firm", createFirm("home:battery", 6)));
-        executeCommand(federation, OPERATOR, createWithdraw("home:r1", "small"));
-        federation.runUntil(DEADLINE + 60_000);
-
-        assertThat(computeFinalChecksum(federation)).isEqualTo(2694970795485L);
+        assertThat(histories.runFirmPledgeAndOperatorWithdrawal()).isEqualTo(2694970795485L);
     }
 
     @Test
     void matchesOnADeletionBesideTheEmptyGrantOfAParkedRound() {
-        TestFederation federation = createFederation(1);
-        federation.openRound("east:peak", createRoundTerms(80));
-        federation.runFor(REPLY_MILLIS);
-        executeCommand(federation, ADMIN, createPut("home:battery", createResourceTerms(40)));
-        executeCommand(federation, AGENT, createSubmit("east:peak", "p", createShared("home:battery", 40)));
-        federation.execute("west", ADMIN, createPut("west:plant", createResourceTerms(80)));
-        federation.execute("west", AGENT, createSubmit("east:peak", "p", createFirm("west:plant", 80)));
-        federation.runFor(REPLY_MILLIS);
-        federation.pause("west", DEADLINE + 60_000);
-        federation.runUntil(DEADLINE + 8_000);
-        executeCommand(federation, AGENT, createResponse("home:p", EFFECT_RESPONSE_DECLINED));
-        federation.runFor(5_000);
-        Command.Builder deletion = Command.newBuilder();
-        deletion.getDeleteResourceBuilder().setName("battery").setIfVersion(1);
-        executeCommand(federation, ADMIN, deletion.build());
-        federation.runUntil(DEADLINE + 120_000);
-
-        assertThat(computeFinalChecksum(federation)).isEqualTo(3386660566119L);
-    }
-
-    private static TestFederation runPricedRounds(long seed, int roundCount, int pledgesPerRound) {
-        return runPricedRounds(seed, roundCount, pledgesPerRound, /* waitsForWindowEnd= */ true);
-    }
-
-    /** The plants acknowledge, some of them late. One organization is then cut off or paused, and some plants decline. */
-    private static TestFederation runPricedRounds(
-            long seed, int roundCount, int pledgesPerRound, boolean waitsForWindowEnd) {
-        var random = new SplittableRandom(seed);
-        TestFederation federation = createFederation(seed);
-        int pledgesPerOwner = Math.ceilDiv(pledgesPerRound, ORGANIZATION_IDS.size());
-        int pledgeCount = roundCount * pledgesPerOwner;
-        long startOffsetMillis = DEADLINE - START + 60_000;
-        executeCommands(federation, "home", OPERATOR, roundCount, index -> {
-            long targetKw = 10L * random.nextInt(1, 2 * pledgesPerRound);
-            return createOpen(
-                    "home:r" + index,
-                    createRoundTerms(targetKw)
-                            .setWindow(createWindowAtOffsets(startOffsetMillis, startOffsetMillis + 120_000))
-                            .setCapKw(targetKw)
-                            .setMaxKw(random.nextInt(3) == 0 ? targetKw + 10L * random.nextInt(2) : 0)
-                            .setStandbyKw(random.nextBoolean() ? targetKw : 0)
-                            .setRequiredKw(random.nextInt(4) == 0 ? targetKw : 0)
-                            .setAcknowledgeWithinMillis(
-                                    List.of(0, 0, 5_000, 25_000).get(random.nextInt(4)))
-                            .addAllAudience(ORGANIZATION_IDS));
-        });
-        federation.runFor(REPLY_MILLIS);
-        int resourceCount = Math.ceilDiv(pledgeCount, 2);
-        for (String id : ORGANIZATION_IDS) {
-            executeCommands(
-                    federation,
-                    id,
-                    ADMIN,
-                    resourceCount,
-                    index -> createPut(id + ":plant" + index, createResourceTerms(10L * random.nextInt(7, 16))));
-            executeCommands(federation, id, AGENT, pledgeCount, index -> {
-                String resourceId = id + ":plant" + random.nextInt(resourceCount);
-                long kw = 10L * random.nextInt(1, 8);
-                PledgeTerms.Builder terms =
-                        random.nextInt(3) == 0 ? createShared(resourceId, kw) : createFirm(resourceId, kw);
-                terms.setPricePerMwh(random.nextInt(100)).setStandby(random.nextInt(5) > 0);
-                switch (random.nextInt(8)) {
-                    case 0 -> terms.setMinKw(1);
-                    case 1 -> terms.getConditionBuilder().setTotalAtLeastKw(kw + 10);
-                    case 2 -> terms.setCondition(requirePledge("east:p" + (index - index % pledgesPerOwner)));
-                    default -> {}
-                }
-                return createSubmit("home:r" + index / pledgesPerOwner, "p" + index, terms);
-            });
-        }
-        federation.runUntil(DEADLINE + 3_500);
-        String lateId = ORGANIZATION_IDS.get(random.nextInt(ORGANIZATION_IDS.size()));
-        for (String id : ORGANIZATION_IDS) {
-            if (!id.equals(lateId)) {
-                acknowledgeEffects(federation, id, pledgeCount);
-            }
-        }
-        federation.delayTimers(lateId, DEADLINE + 7_000);
-        federation.runUntil(DEADLINE + random.nextInt(4_000, 7_000));
-        acknowledgeEffects(federation, lateId, pledgeCount);
-        federation.runFor(random.nextInt(1, 90_000));
-        String cutId = ORGANIZATION_IDS.get(random.nextInt(ORGANIZATION_IDS.size()));
-        if (waitsForWindowEnd) {
-            federation.isolate(cutId, federation.getTimeMillis() + random.nextInt(1_000, 60_000));
-        }
-        for (String id : ORGANIZATION_IDS) {
-            executeCommands(
-                    federation,
-                    id,
-                    AGENT,
-                    Math.ceilDiv(pledgeCount, 6),
-                    _ -> createResponse(id + ":p" + random.nextInt(pledgeCount), EFFECT_RESPONSE_DECLINED));
-        }
-        federation.runFor(waitsForWindowEnd ? HOUR : REPLY_MILLIS);
-        return federation;
-    }
-
-    private static void acknowledgeEffects(TestFederation federation, String organizationId, int pledgeCount) {
-        executeCommands(
-                federation,
-                organizationId,
-                AGENT,
-                pledgeCount,
-                index -> createResponse(organizationId + ":p" + index, EFFECT_RESPONSE_ACKNOWLEDGED));
-    }
-
-    private static TestFederation createFederation(long seed) {
-        return new TestFederation(seed, RULES, ORGANIZATION_IDS.toArray(String[]::new));
-    }
-
-    private static Command createRegistration(Caller holder, long expiresAtMillis) {
-        return Command.newBuilder()
-                .setRegisterToken(RegisterToken.newBuilder()
-                        .setHolder(holder)
-                        .setSecretHash(Hashes.sha256(holder.toByteString()))
-                        .setExpiresAtMillis(expiresAtMillis))
-                .build();
-    }
-
-    /** A refusal may not be logged, so the checksum also covers its code. */
-    private static void executeCommand(TestFederation federation, Caller caller, Command command) {
-        int errorCode = getRefusal(federation.execute("home", caller, command)).getCodeValue();
-        federation.getOrganization("home").outputChecksum.update(errorCode);
-    }
-
-    private static void executeCommands(
-            TestFederation federation,
-            String organizationId,
-            Caller caller,
-            int count,
-            IntFunction<Command> createCommand) {
-        federation.executeCommands(
-                organizationId,
-                caller,
-                IntStream.range(0, count).mapToObj(createCommand).toList());
-    }
-
-    private static long computeFinalChecksum(TestFederation federation) {
-        federation.storeCheckpoints();
-        long checksum = 0;
-        for (TestOrganization organization : federation.getOrganizations()) {
-            checksum = 31 * checksum + organization.outputChecksum.getValue();
-        }
-        return checksum;
+        assertThat(histories.runDeletionBesideEmptyGrant()).isEqualTo(3386660566119L);
     }
 }

@@ -16,6 +16,9 @@ import dev.troth.proto.OptionsProto;
 import dev.troth.proto.StreamMessage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,20 @@ final class WireSchemaTest {
     @Test
     void inputsOfVersion4HaveTheFieldsOfTheRelease() throws IOException {
         assertMatchesResource(describeInputs(Rules.VERSION_4), "version-4-inputs.txt");
+    }
+
+    /** The fixture lists the schema of release 0.5.0. */
+    @Test
+    void inputsOfVersion5HaveTheFieldsOfTheRelease() throws IOException {
+        Path file = Path.of("src/test/resources/dev/troth/core/rules/version-5-inputs.txt");
+        List<String> lines = describeInputs(Rules.VERSION_5).entrySet().stream()
+                .map(type -> type.getKey() + type.getValue())
+                .toList();
+        if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(file)) {
+            Files.write(file, lines);
+        }
+
+        assertThat(lines).containsExactlyElementsOf(Files.readAllLines(file));
     }
 
     private static SortedMap<String, String> describeInputs(Rules rules) {

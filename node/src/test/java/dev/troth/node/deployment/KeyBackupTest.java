@@ -8,6 +8,7 @@ import dev.troth.ledger.key.SigningKey;
 import dev.troth.proto.Federation;
 import dev.troth.proto.KeyBackupContent;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.PeerContact;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,26 @@ class KeyBackupTest {
                 .containsExactly(content.getMember().getPublicKey());
         assertThat(content.getTlsKey()).contains("PRIVATE KEY");
         assertThat(content.getTlsCertificate()).startsWith("-----BEGIN CERTIFICATE-----");
+    }
+
+    /** That release adds {@code peer_contacts}. The fixture never changes. */
+    @Test
+    void restoresTheBackupOfRelease050() throws IOException {
+        PeerContact contact = PeerContact.newBuilder()
+                .setOrganizationId("south")
+                .setReplicaId("replica-4")
+                .setPeerAddress("127.0.0.1:7413")
+                .build();
+        var released = new KeyBackup(Path.of("src/test/fixtures/key-backup-0.5.0.keys"));
+        if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(released.file())) {
+            KeyBackupContent.Builder content = replica.readKeyBackupContent().toBuilder();
+            content.getConfigBuilder().addPeerContacts(contact);
+            released.write(content.build(), PASSPHRASE);
+        }
+
+        ReplicaDirectory restored = ReplicaDirectory.restore(directory.resolve("restored"), released.read(PASSPHRASE));
+
+        assertThat(restored.readConfig().getPeerContactsList()).containsExactly(contact);
     }
 
     @Test

@@ -20,7 +20,9 @@ import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.store.RocksStateStore;
+import dev.troth.proto.Caller;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.KeySet;
@@ -30,6 +32,8 @@ import dev.troth.proto.Member;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.testkit.simulation.Identities;
 import dev.troth.testkit.simulation.Profile;
@@ -70,7 +74,7 @@ class ReleasedDataTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     void resumesFromTheCheckpointTheArchiveAndTheRaftLog(String release) throws IOException {
         Path fixtureFile = Path.of("src/test/fixtures/data-" + release + ".zip");
         if (Boolean.getBoolean("troth.fixtures.write") && Files.notExists(fixtureFile)) {
@@ -118,6 +122,20 @@ class ReleasedDataTest {
                             "org-1:settled 1 ROUND_STATUS_FINALIZED",
                             "org-1:round 4 ROUND_STATUS_OPEN",
                             "org-1:round 4 ROUND_STATUS_FINALIZED");
+            if (release.equals("0.5.0")) {
+                checkFormerAgentsReadTheirEffect(cluster);
+            }
+        }
+    }
+
+    /** A checkpoint has the row of the first. Executing the archive writes that of the second. */
+    private static void checkFormerAgentsReadTheirEffect(MountedCluster cluster) {
+        var read = ListEffectsRequest.newBuilder().setResource("org-2:plant").build();
+        for (Caller agent : List.of(AgentScenario.FIRST, AgentScenario.SECOND)) {
+            assertThat(cluster.call(PARTICIPANT, service -> service.listEffects(agent, read))
+                            .getEffectsList())
+                    .extracting(Effect::getId)
+                    .containsExactly("org-2:committed");
         }
     }
 
@@ -147,9 +165,17 @@ class ReleasedDataTest {
             for (int count = 0; count < LOG_OPTIONS.snapshotInterval(); count++) {
                 cluster.call(PARTICIPANT, putResource("plant"));
             }
+            setAgents(cluster, 1, "first", "second");
             openRound(cluster, "settled", 1, 10_000);
             cluster.call(PARTICIPANT, submit(SETTLED_ROUND, "committed", "org-2:plant"));
             cluster.simulation.runFor(Duration.ofSeconds(20));
+            var acknowledgement = RespondToEffectRequest.newBuilder()
+                    .setEffectId("org-2:committed")
+                    .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                    .setValidForMillis(15_000)
+                    .build();
+            cluster.call(PARTICIPANT, service -> service.respondToEffect(ADMIN, acknowledgement));
+            setAgents(cluster, 2, "second");
         }
         try (var cluster = new MountedCluster(root, Duration.ofSeconds(40))) {
             openRound(cluster, "round", 4, 120_000);
@@ -158,6 +184,7 @@ class ReleasedDataTest {
             List.of(HOME, PARTICIPANT).forEach(id -> cluster.call(id, putResource("checkpoint-trigger")));
             cluster.stallExecutor("checkpoint");
             cluster.call(PARTICIPANT, submit("archived"));
+            setAgents(cluster, 3);
             cluster.stallExecutor("archive");
             cluster.call(PARTICIPANT, submit("logged"));
         }
@@ -165,6 +192,11 @@ class ReleasedDataTest {
         try (FileSystem zip = FileSystems.newFileSystem(fixtureFile, Map.of("create", "true"))) {
             copyFiles(root, zip.getPath("/"));
         }
+    }
+
+    private static void setAgents(MountedCluster cluster, long ifVersion, String... subjects) {
+        var terms = ResourceTerms.newBuilder().setCapacityKw(1_000).addAllAgents(List.of(subjects));
+        cluster.call(PARTICIPANT, putResource("plant", terms, ifVersion));
     }
 
     private static void openRound(MountedCluster cluster, String name, long targetKw, long deadlineOffsetMillis) {
