@@ -49,12 +49,12 @@
 [deferred-effects-beside-contingencies](deferred-effects-beside-contingencies.md), [detection-on-a-slow-link](detection-on-a-slow-link.md),
 [effect-on-own-declined-pledge](effect-on-own-declined-pledge.md), [effect-runner](effect-runner.md),
 [effects-after-a-recorded-decline](effects-after-a-recorded-decline.md), [effects-overstated-remaining-power](effects-overstated-remaining-power.md),
-[former-agent-never-told-to-stop](former-agent-never-told-to-stop.md), [healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md),
-[home-delays-its-own-notice](home-delays-its-own-notice.md), [last-message-can-be-lost](last-message-can-be-lost.md),
-[moved-stand-down-is-erased](moved-stand-down-is-erased.md), [no-warning-while-an-early-notice-waits](no-warning-while-an-early-notice-waits.md),
-[outage-after-a-stand-down](outage-after-a-stand-down.md), [outage-leaves-pledges](outage-leaves-pledges.md),
-[responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md), [stall-outlasts-window](stall-outlasts-window.md),
-[unreachable-owners](unreachable-owners.md), [warning-after-a-late-stand-down](warning-after-a-late-stand-down.md),
+[former-agent-listed-again](former-agent-listed-again.md), [former-agent-never-told-to-stop](former-agent-never-told-to-stop.md),
+[healthy-plants-declined-as-unacknowledged](healthy-plants-declined-as-unacknowledged.md), [home-delays-its-own-notice](home-delays-its-own-notice.md),
+[last-message-can-be-lost](last-message-can-be-lost.md), [moved-stand-down-is-erased](moved-stand-down-is-erased.md),
+[no-warning-while-an-early-notice-waits](no-warning-while-an-early-notice-waits.md), [outage-after-a-stand-down](outage-after-a-stand-down.md),
+[outage-leaves-pledges](outage-leaves-pledges.md), [responses-before-due-timers](responses-before-due-timers.md), [silent-participants](silent-participants.md),
+[stall-outlasts-window](stall-outlasts-window.md), [unreachable-owners](unreachable-owners.md), [warning-after-a-late-stand-down](warning-after-a-late-stand-down.md),
 [warning-ahead-of-its-notice](warning-ahead-of-its-notice.md), [warning-between-two-calls](warning-between-two-calls.md), [warnings-by-default](warnings-by-default.md)
 
 ## Replication
@@ -168,9 +168,10 @@
 ## Upgrades
 
 [admission-lowers-rules](admission-lowers-rules.md), [agent-grants-lost-in-upgrade](agent-grants-lost-in-upgrade.md),
-[bootstrap-at-an-old-replica](bootstrap-at-an-old-replica.md), [ignored-request-field](ignored-request-field.md),
-[pinned-rules-version-4](pinned-rules-version-4.md), [retired-keys-halt-after-upgrade](retired-keys-halt-after-upgrade.md), [rules-upgrade](rules-upgrade.md),
-[silent-expiry-in-old-round](silent-expiry-in-old-round.md), [upgrade-check-unacknowledged-effects](upgrade-check-unacknowledged-effects.md)
+[bootstrap-at-an-old-replica](bootstrap-at-an-old-replica.md), [ignored-request-field](ignored-request-field.md), [pinned-rules-version-4](pinned-rules-version-4.md),
+[pinned-rules-version-5](pinned-rules-version-5.md), [retired-keys-halt-after-upgrade](retired-keys-halt-after-upgrade.md), [rules-upgrade](rules-upgrade.md),
+[silent-expiry-in-old-round](silent-expiry-in-old-round.md), [stand-down-at-the-activation](stand-down-at-the-activation.md),
+[upgrade-check-unacknowledged-effects](upgrade-check-unacknowledged-effects.md)
 
 ## Audit
 
@@ -242,7 +243,8 @@
 
 [console](console.md), [console-after-standby-and-retirement](console-after-standby-and-retirement.md), [console-causes](console-causes.md),
 [console-double-click](console-double-click.md), [console-false-statements](console-false-statements.md),
-[console-omitted-organizations](console-omitted-organizations.md), [console-pending-pledge](console-pending-pledge.md)
+[console-omitted-organizations](console-omitted-organizations.md), [console-pending-pledge](console-pending-pledge.md),
+[texts-after-a-retirement](texts-after-a-retirement.md)
 
 ## Performance
 

@@ -126,3 +126,8 @@ No random workload found these three bugs:
 | A longer lead for version 4 also moved the early requests of versions 2 and 3, so their logs did not replay | `ReleasedOutputTest`, and an upgrade under load |
 
 Retirements beside postponed rounds failed 1 of 1,000 seeds, by a fault of the checker. A home declines a replacement with its predecessor, and the owner had retired that home before it could log the same.
+
+## A false alarm beside lost pledges
+
+A model that tested deferred effects saw the history checker reject an honest activation in 3 of 600 seeds of its own workload. In a round with standby, the home logs no freshness for an owner whose committed pledges are all lost,
+since that owner supports nothing. `ClosingModel.readEvidence` expects it for every committed pledge. With that message filtered, 1,500 seeds passed. The checker is unchanged, and none of the committed workloads has shown it.
