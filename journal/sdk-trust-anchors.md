@@ -106,6 +106,8 @@ and Java's first failover from it about twice that, because its probe's latency 
 With the bound, that call took 0.09 to 0.11 s on processes in both SDKs, 0.15 to 0.18 s with a timeout of 500 ms, and about 0.35 s with 5 s.
 A client with a timeout under 1.2 s gives a current member less time to answer. A silent *first* URL still costs more than without the wait: Java's first call took 1.0 s instead of 0.4 s with a timeout of 5 s,
 and failed with 500 ms. With 250 ms it fails with or without the wait, but now the second call fails too.
+`TrustTest.waitsAgainForAFirstUrlThatHasBeenSilent` is an expected-failure test of that second wait. Skipping a URL that the pool has found silent was considered and not tried:
+a new JVM's first handshake can take longer than the pool waits, so a healthy first URL could no longer report that the second was removed.
 
 **What remains.** A current member that answers later, or is not among the URLs, does not help. Nor does it help a running client whose replica's majority is removed between two checks. `troth cluster` still accepts the first majority.
 

@@ -20,6 +20,8 @@ import io.grpc.Status;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -358,6 +360,30 @@ class TrustTest {
         }
     }
 
+    /** It passes only while its fault exists: the first check does not know that the pool has found a URL silent. */
+    @Test
+    @Tag("known-issue")
+    void waitsAgainForAFirstUrlThatHasBeenSilent() throws Exception {
+        clock.suspendsShortTimeouts = true;
+        // It accepts no connection, so no TLS handshake ends.
+        try (var silentServer = new ServerSocket(0, 1_000, InetAddress.getByName("127.0.0.1"));
+                var client = newBuilder(1)
+                        .setUrls(List.of(
+                                "https://127.0.0.1:" + silentServer.getLocalPort(),
+                                replicas.get(1).getUrl()))
+                        .setFailoverTimeout(Duration.ofMillis(500))
+                        .build()) {
+            var status = client.getStatus();
+            clock.advanceTimeUntil(CompletableFuture.anyOf(status, clock.otherUrlsExpiry));
+
+            assertThat(clock.otherUrlsExpiry).isCompleted();
+
+            clock.otherUrlsExpiry.join().run();
+            clock.advanceTimeUntil(status);
+            assertThat(await(status).getReady()).isTrue();
+        }
+    }
+
     /** It passes only while its fault exists: this state directory lacks epoch 1, and no URL that has it answers. See journal/sdk-trust-anchors.md. */
     @Test
     @Tag("known-issue")
@@ -473,8 +499,10 @@ class TrustTest {
     /** Its time advances only on request. Retries and hedged requests run in real time, and no timeout elapses by itself. */
     private static final class ManualClock implements Scheduler {
         static final Duration CALL_TIMEOUT = Duration.ofHours(1);
+        private static final Duration OTHER_URLS_TIMEOUT = Duration.ofMillis(300);
 
         private final CompletableFuture<Runnable> callExpiry = new CompletableFuture<>();
+        private final CompletableFuture<Runnable> otherUrlsExpiry = new CompletableFuture<>();
         private final Semaphore retries = new Semaphore(0);
         private long nowNanos;
 
@@ -490,6 +518,13 @@ class TrustTest {
             nowNanos += duration.toNanos();
         }
 
+        void advanceTimeUntil(Future<?> future) throws InterruptedException {
+            while (!future.isDone()) {
+                Thread.sleep(25);
+                advanceTime(Duration.ofMillis(25));
+            }
+        }
+
         void expireCallAfterARetry() throws InterruptedException {
             retries.acquire();
             callExpiry.join().run();
@@ -499,6 +534,8 @@ class TrustTest {
         public Future<?> scheduleTask(Runnable task, Duration delay) {
             if (delay.equals(CALL_TIMEOUT)) {
                 callExpiry.complete(task);
+            } else if (delay.equals(OTHER_URLS_TIMEOUT)) {
+                otherUrlsExpiry.complete(task);
             } else if (delay.toMillis() < 50) {
                 // Only a first backoff is shorter than the pool's check interval.
                 retries.release();
