@@ -56,4 +56,16 @@ If the lost host halts or stops before a member has heard it, that member waits 
 **Tests.** `SiteRecoveryTest.countsALostHostAsALostDisk` and `refusesASecondRecoveryUntilALostHostIsErased`, each with fewer and with more blocks.
 On processes, the first symptom occurred before the fix. After it, the members waited, and `recover-site` refused until the directory was erased. The second symptom was shown only in the simulator.
 
-**Cost.** Such a group now waits for an operator. **What remains** (by reading): if no log that answers has an entry from after the recovery, the comparison cannot detect the lost host.
+**Cost.** Such a group now waits for an operator. **What remains**: if no log that answers has an entry from after the recovery, the comparison cannot detect the lost host.
+
+## A lost host beside a later backup
+
+**Found by** a model that tested the previous fix. It is open, and also occurs without that fix.
+
+**Symptom.** After a site recovery, every disk is lost. One member starts on a backup from after the recovery, one empty, and one on a lost host with more blocks than the backup.
+`recover-site` refuses the backup, because the lost host "has a more recent log. Run the command for that replica". That command succeeds and continues the abandoned history, and the two other members halt as diverged.
+That was shown on processes, with one organization. With the lost host erased first, the group recovered and had the backup's write.
+
+**Cause.** A restored backup answers without a term, so no answer shows the recovery. No fix has been attempted. The handshake would need the term of the backup's last block.
+
+**Test.** `SiteRecoveryTest.advisesASecondRecoveryFromALostHostBesideABackupFromAfterTheFirst` is an expected-failure test of the advice.

@@ -1044,6 +1044,27 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
         assertThat(getReceivedHeight()).isGreaterThan(survivor.getStatus().getCertifiedHeight());
     }
 
+    /** Passes only while a restored backup, which has no term, cannot show that a lost host is from before its site recovery. */
+    @Test
+    @Tag("known-issue")
+    void advisesASecondRecoveryFromALostHostBesideABackupFromAfterTheFirst() {
+        SimulatedStorage.Snapshot lostDisk = recoverWithoutUnseenMessage(/* laterBlockCount= */ 1);
+        SimulatedStorage.Snapshot backup = takeSnapshot(survivor);
+        List<Runnable> restarts = restored.stream()
+                .map(replica -> replica.beginOutage(SimulatedMachine::losePower))
+                .toList();
+        restoreBackup(survivor, backup);
+        restoreMachine(restored.getFirst(), lostDisk);
+        restored.getLast().getMachine().getStorage().erase();
+
+        restarts.forEach(Runnable::run);
+        simulation.runFor(ofSeconds(15));
+
+        assertThatThrownBy(() -> await(recoverSite(survivor)))
+                .hasMessageContaining(
+                        restored.getFirst().getId() + " has a more recent log. Run the command for that replica");
+    }
+
     private void assertThatSurvivorRequiresAbandonedBlocks() {
         simulation.runFor(ofSeconds(15));
         assertThat(survivor.getStatus().getRole()).isEqualTo(ReplicaRole.REPLICA_ROLE_RECOVERING);
