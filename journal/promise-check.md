@@ -354,3 +354,33 @@ No warning reaches an agent whose organization is down, and the home cannot repo
 A shorter run at `b3431128`, after two fixes in `node`, found no violation in 2,010 rounds under 57 faults. Of 826 finalized rounds, 166 were half-executed, and 23 of those
 had no warning: 13, 8 and 2 for the three causes above. The script failed, because it drew no pause of a single replica, and the planted error `commit_more_than_capacity` was missed.
 Its resource probably never filled. Neither run covered site recovery, `organization leave` or S3 stores.
+
+## Release 0.5.0
+
+A model that wrote none of the product ran `run_scenario.py` with its defaults at `59cedf70`, for 19 minutes on 10 cores of a busy shared machine. It had 14 replicas, an upgrade from 0.4.0,
+82 faults, 4 state transfers, a segment offloaded by 11 replicas, and a retirement. The checkers found no violation in 2,516 rounds, and every audit passed. The benchmark's checker
+found none in 333,672 pledges, and 81% of its timely pledges were acknowledged.
+
+The script failed, because it caught only 140 of 141 planted errors. That is the last mistake in the table below.
+
+| Finalized dispatch rounds | Count |
+| --- | --- |
+| All | 1,000 |
+| Half-executed. The workload makes plants fail in half of the rounds | 197 |
+| Of those, by an outage alone | 16 |
+| Without a warning, each because the plant's own feed did not answer | 14, for up to the whole window of 20 s |
+
+### A verdict that depended on load and chance
+
+An earlier run, at `2823b450` with too little CPU time, showed the first two mistakes. No requirement was removed or relaxed.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| No segment was offloaded | A slow machine makes fewer and larger blocks: about 14,000 in each organization, of the 32,768 that are needed | If none has moved when the load ends, the script writes resources until one organization has that many |
+| `omit_abandonment_warnings` was missed, although 5 effects needed the warning | The check counts only the time in which a feed was read at least once a second. That was about 2 s of 53 s | It also requires the warning, or a cancelling notice, by the end of the record. That catches the error in the same record, and reports nothing in the unaltered one |
+| `omit_abandonment_warnings` was missed in the run above | No member had abandoned a committed pledge. The random rounds give that case only by chance | The home that will be retired also opens one round a second with a firm pledge of each member, no cap and a `grace` of 0.5 s |
+
+With the last fix, the retirement step alone had 8 such rounds in which the first member's cut hid the outcome. It had no violation in 418 rounds, and all 6 of its planted errors were caught.
+
+The first version of the first fix waited for the offload before the retirement, and timed out. Acknowledgements travel with messages in the other direction, so idle peers left the
+segment's last messages unacknowledged. The rounds of the retirement step supply them.

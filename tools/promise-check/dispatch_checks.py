@@ -91,10 +91,14 @@ def find_unreported_abandonments(history: DispatchHistory, log: RoundLog) -> Ite
     for pledge_id in (each for each in members if get_organization_id(each) != log.home_id):
         agent = history.agents[pledge_id]
         warned_times = [time for time, each in agent.warnings if each["reason"] == "PARTLY_ABANDONED"]
-        end_time = min(log.end, agent.get_notice_time(*CANCELLING_REASONS), *warned_times)
+        cancelled_time = agent.get_notice_time(*CANCELLING_REASONS)
+        end_time = min(log.end, cancelled_time, *warned_times)
         pages = history.list_pages(get_organization_id(pledge_id), max(retired_at, agent.effect_time), end_time)
         if compute_served_seconds(pages) > DELIVERY_SECONDS:
             yield f"{pledge_id} had no warning PARTLY_ABANDONED after {abandoned_ids} were abandoned at {retired_at:.3f}"
+        elif agent.effect and retired_at < log.end and not warned_times and cancelled_time == math.inf:
+            # Unlike the time limit above, this also applies if the recorder read the feed too seldom.
+            yield f"{pledge_id} never had a warning PARTLY_ABANDONED, although {abandoned_ids} were abandoned"
 
 
 def check_retirements(history: DispatchHistory) -> Iterator[str]:

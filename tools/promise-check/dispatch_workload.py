@@ -1,5 +1,6 @@
 """Rounds whose windows pass during the run, with agents that follow their feeds. It judges no response."""
 
+import math
 import random
 import secrets
 import time
@@ -19,6 +20,7 @@ MAX_PRICE_PER_MWH = 100
 SHORT_LEADS_SECONDS = [6, 12, 12, 20]
 LONG_LEAD_SECONDS = 43
 WINDOW_SECONDS = 20
+UNCONDITIONAL_PLEDGE_KW = 5
 OPTION_SETS = [
     (),
     (),
@@ -64,6 +66,8 @@ class DispatchWorkload:
         for round_index in range(int(seconds * self.rounds_per_second)):
             sleep_until(started_at + round_index / self.rounds_per_second)
             self.spawn_task(self.run_round, round_index)
+            if self.busy_home_id and round_index % math.ceil(self.rounds_per_second) == 0:
+                self.spawn_task(self.run_unconditional_round, self.busy_home_id, round_index)
         self.join_tasks()
 
     def spawn_task(self, function: Callable, *arguments: object) -> None:
@@ -146,6 +150,32 @@ class DispatchWorkload:
         if has_version_4 and generator.random() < 0.15:
             self.end_round(round_id, terms, generator)
 
+    def run_unconditional_round(self, home_id: str, round_index: int) -> None:
+        """Commits a firm pledge of each organization, also of one that is cut off from the home before the deadline.
+
+        That member lacks the outcome while the others have it, so it abandons a committed pledge if it retires the home.
+        """
+        name = f"{self.prefix}-unconditional-{round_index}"
+        round_id = f"{home_id}:{name}"
+        audience, _ = self.read_audience(sorted(self.organization_ids, key=lambda each: each != home_id))
+        deadline = choose_deadline()
+        start = deadline + LONG_LEAD_SECONDS
+        terms = {
+            "target_kw": UNCONDITIONAL_PLEDGE_KW,
+            "deadline": format_time(deadline),
+            "window": {"start": format_time(start), "end": format_time(start + WINDOW_SECONDS)},
+            "audience": sorted(audience),
+            "grace": "PT0.5S",
+        }
+        self.audiences[round_id] = audience
+        if self.client.call("open_round", home_id, "PUT", f"/v1/rounds/{name}", terms, round=round_id)["status"] != 200:
+            return
+        for organization_id in audience:
+            resource_id = f"{organization_id}:{self.prefix}-plant-0"
+            pledge = {"resource": resource_id, "kw": UNCONDITIONAL_PLEDGE_KW, "escrow": "FIRM", "price_per_mwh": 1}
+            self.spawn_task(self.run_pledge, round_id, terms, f"{organization_id}:{name}-0", pledge, True)
+            self.spawn_task(self.observe_round, round_id, terms, organization_id)
+
     def read_audience(self, candidate_ids: list[str]) -> tuple[list[str], bool]:
         """Returns the candidates that the first has not retired, and whether it knows all of them to have version 4."""
         status = self.client.call("read_status", candidate_ids[0], "GET", "/v1/status")["response"]
@@ -154,14 +184,15 @@ class DispatchWorkload:
         members = [status, *(each for each in status.get("peers", []) if each["organization_id"] in audience)]
         return audience, all(each.get("rules_version", 1) >= 4 for each in members)
 
-    def run_pledge(self, round_id: str, round_terms: dict, pledge_id: str, terms: dict) -> None:
+    def run_pledge(self, round_id: str, round_terms: dict, pledge_id: str, terms: dict, is_early: bool = False) -> None:
         generator, deadline = random.Random(pledge_id), parse_time(round_terms["deadline"])
 
         def is_answered(entry: dict) -> bool:
             may_be_unannounced = entry["status"] == 404 and time.time() < deadline
             return entry["status"] not in UNKNOWN_RESULT_STATUSES and not may_be_unannounced
 
-        sleep_until(deadline - generator.uniform(1, 5))
+        if not is_early:
+            sleep_until(deadline - generator.uniform(1, 5))
         self.pledge_rounds[pledge_id] = round_id
         organization_id, path = get_organization_id(pledge_id), get_pledge_path(round_id, pledge_id)
         arguments = ("submit_pledge", organization_id, "PUT", path, terms, self.agent_tokens[organization_id])

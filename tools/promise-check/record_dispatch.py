@@ -65,7 +65,8 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=2, help="rounds a second")
     parser.add_argument("--retry-timeout", type=float, default=180, help="seconds; must exceed the longest outage")
     parser.add_argument(
-        "--busy-home", help="an organization that opens half of the rounds, with every other as audience"
+        "--busy-home",
+        help="an organization that opens half of the rounds, and an unconditional one each second, for all",
     )
     options = parser.parse_args()
     client = RecordingClient(Cluster(options.dir), Recorder(options.output), options.retry_timeout)

@@ -12,11 +12,12 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from client import RecordingClient
+from client import Cluster, RecordingClient
 from final_state import run_audits
 from machine_faults import MachineFaults, sleep_until_deadline
 from machines import CLIENT_ADDRESS, JAVA_OPTIONS, Federation, Machine, wait_until
@@ -33,6 +34,9 @@ RETIREMENT_SECONDS = 70
 RULES_VERSION = 5
 TRANSFER_MESSAGES = ["Downloading the live state", "Copied and verified the state's history"]
 OFFLOAD_MESSAGE = "Offloaded a segment"
+# A segment has 16,384 blocks, and the last full one stays on the replica.
+OFFLOAD_HEIGHT = 2 * 16_384 + 1
+WRITER_COUNT = 4
 
 
 class Scenario:
@@ -108,6 +112,8 @@ class Scenario:
         self.start_checker("history", "check_history.py", "run/history.jsonl", "faults.jsonl")
         self.start_checker("dispatch", "check_dispatch.py", "dispatch.jsonl", "faults.jsonl")
         self.wait_for_programs("benchmark")
+        if options.old_troth:
+            self.fill_two_segments()
         self.retire_last_organization()
         self.wait_for_programs("check-history", "check-dispatch", "check-retirement")
         # Only the upgrade configures history stores.
@@ -147,6 +153,42 @@ class Scenario:
                     self.federation.wait_until_ready(group)
         wait_until(lambda: group[0].fetch_status().get("rules_version") == RULES_VERSION, f"{organization_id} upgrades")
         self.report_step(f"{organization_id} has activated rules version {RULES_VERSION}")
+
+    def fill_two_segments(self) -> None:
+        """A slow machine makes fewer and larger blocks, so the load alone may not reach OFFLOAD_HEIGHT.
+
+        The first segment may move only in the next step, whose messages acknowledge the last ones of the load.
+        """
+
+        def fetch_height(machine: Machine) -> int:
+            return int(machine.fetch_status().get("certified_height", 0))
+
+        if self.federation.count_log_lines(OFFLOAD_MESSAGE):
+            return
+        cluster, is_finished = Cluster(self.federation.cluster_directory), threading.Event()
+        # The last organization is about to be retired.
+        *member_groups, _ = self.federation.groups.values()
+        group = max(member_groups, key=lambda machines: max(map(fetch_height, machines)))
+        organization = cluster.organizations[group[0].organization_id]
+        leader = next((each for each in group if each.fetch_status().get("role") == "LEADER"), group[0])
+
+        def write_resource(writer_index: int) -> None:
+            url, path = organization.replica_urls[leader.replica_id], f"/v1/resources/offload-{writer_index}"
+            for capacity_kw in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count(1)):
+                cluster.send_request(url, organization.admin_token, "PUT", path, {"capacity_kw": capacity_kw})
+
+        self.report_step(f"no segment has moved; writing to {organization.id} from height {fetch_height(leader)}")
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            writers = executor.map(write_resource, range(WRITER_COUNT))
+            try:
+                while (height := fetch_height(leader)) < OFFLOAD_HEIGHT:
+                    target_height = min(height + 100, OFFLOAD_HEIGHT)
+                    description = f"{leader.name} has certified_height={target_height}"
+                    wait_until(lambda expected=target_height: fetch_height(leader) >= expected, description)
+            finally:
+                is_finished.set()
+            list(writers)
+        self.report_step(f"{organization.id} is at height {height}")
 
     def retire_last_organization(self) -> None:
         """It keeps running, so that its clients record what it decided. One member is cut off from it 6 s earlier."""
