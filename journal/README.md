@@ -121,14 +121,15 @@
 
 ## Links between organizations
 
-[admission-after-replacements](admission-after-replacements.md), [answers-after-retirement](answers-after-retirement.md), [backlog-on-narrow-link](backlog-on-narrow-link.md),
-[distant-peer-unreachable](distant-peer-unreachable.md), [empty-replica-confirms-leader](empty-replica-confirms-leader.md),
-[hosts-with-several-addresses](hosts-with-several-addresses.md), [idle-relay-unknown](idle-relay-unknown.md), [key-change-during-retirement](key-change-during-retirement.md),
-[large-packet-black-hole](large-packet-black-hole.md), [oversized-vote-batch](oversized-vote-batch.md), [peer-flow-control](peer-flow-control.md), [peer-links](peer-links.md),
+[admission-after-replacements](admission-after-replacements.md), [answers-after-retirement](answers-after-retirement.md),
+[backlog-on-narrow-link](backlog-on-narrow-link.md), [distant-peer-unreachable](distant-peer-unreachable.md),
+[empty-replica-confirms-leader](empty-replica-confirms-leader.md), [hosts-with-several-addresses](hosts-with-several-addresses.md),
+[idle-relay-unknown](idle-relay-unknown.md), [key-change-during-retirement](key-change-during-retirement.md), [large-packet-black-hole](large-packet-black-hole.md),
+[oversized-vote-batch](oversized-vote-batch.md), [peer-flow-control](peer-flow-control.md), [peer-links](peer-links.md),
 [peer-misses-replacements](peer-misses-replacements.md), [proxied-relay](proxied-relay.md), [relay-on-delayed-link](relay-on-delayed-link.md),
 [relay-on-narrow-link](relay-on-narrow-link.md), [relay-with-one-replica](relay-with-one-replica.md),
-[restarted-replica-withholds-outcome](restarted-replica-withholds-outcome.md), [stopped-home-reachable](stopped-home-reachable.md),
-[stream-on-delayed-link](stream-on-delayed-link.md)
+[relayed-failover-on-a-saturated-link](relayed-failover-on-a-saturated-link.md), [restarted-replica-withholds-outcome](restarted-replica-withholds-outcome.md),
+[stopped-home-reachable](stopped-home-reachable.md), [stream-on-delayed-link](stream-on-delayed-link.md)
 
 ## Keys, tokens and access
 

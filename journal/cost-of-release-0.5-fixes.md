@@ -21,7 +21,22 @@ The home's last outcomes of a common deadline come about 40 ms later (medians), 
 No other difference exceeds the spread between runs.
 
 **Not measured.** This workload has no faults. It does not show the double writes while a member is incomplete, the probes of 60 organizations, or a hard selection, which can take seconds.
-The journal of each bug has those costs, mostly argued. Fixes that followed 8b00a383 were measured only under contention.
+The journal of each bug has those costs, mostly argued.
+
+## With all of rules version 5
+
+The same command later compared 0.4.0 with d0851e75, alternately and three times each.
+
+| Measure | 0.4.0 | d0851e75 |
+| --- | --- | --- |
+| Deadline to effect, 5,000 rounds at once, p99, ms | 443, 287, 310 | 314, 304, 330 |
+| Deadline to outcome, p99, ms | 251, 159, 183 | 165, 170, 193 |
+| Acknowledgement, p99, ms | 309, 183, 177 | 199, 212, 192 |
+| Deadline to effect in the steady rounds, p50, ms | 21.9, 9.1, 10.5 | 10.1, 10.6, 10.5 |
+| Server CPU for 1,000 pledges, s | 2.71, 2.38, 2.61 | 2.58, 2.62, 2.58 |
+
+Every run was correct. The host was contended during the first run of 0.4.0, whose vCPUs waited for 399 s against at most 21 s, and which refused one pledge as late.
+Against its other two runs, the acknowledgement's p99 is about 20 ms higher. The other ranges overlap, so the 40 ms above did not repeat.
 
 ## Contended rounds
 

@@ -7,4 +7,7 @@ It must be missing in three scans, which are at least 1 s apart.
 
 The planted bug `closing/home-reported-late` delays the event by 30 s. The checker reports it in 12 of the first 40 seeds of `ContingencyWorkload`, which `RandomContingencyTest` runs.
 
+The first version rejected seed 17 of `RandomRetirementTest`. An owner applied the outcome of a home from which a retirement had disconnected it, and warned 3.5 s later. A probe of a retired home is in no stream, so the checker
+saw none, and allowed no timeout. It now allows five more scans for such a home.
+
 The checker sees only blocks, so it misses an owner that logs fewer than three during the outage. It does not cover an owner that has only uncalled standby.

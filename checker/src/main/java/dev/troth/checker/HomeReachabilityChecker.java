@@ -66,7 +66,7 @@ final class HomeReachabilityChecker {
                 .removeIf(round -> timeMillis >= round.terms.getWindow().getEndMillis());
         overdueCountsByRound.replaceAll((round, previousCount) -> {
             int count = isOverdue(round, timeMillis) ? previousCount + 1 : 0;
-            if (count == MAX_OVERDUE_SCAN_COUNT) {
+            if (count == getMaxScanCount(round)) {
                 violations.add(
                         WARNINGS,
                         "%s still counted the home of %s as reachable at %d without a recent answer",
@@ -76,6 +76,13 @@ final class HomeReachabilityChecker {
             }
             return count;
         });
+    }
+
+    /** A probe of a retired home is in no stream, so its timeout is counted in scans from when that probe was due. */
+    private long getMaxScanCount(Participation round) {
+        return probes.isDisconnected(Identifiers.getOrganizationId(round.roundId))
+                ? MAX_OVERDUE_SCAN_COUNT + TIMEOUT_MILLIS / SCAN_INTERVAL_MILLIS
+                : MAX_OVERDUE_SCAN_COUNT;
     }
 
     private boolean isOverdue(Participation round, long timeMillis) {

@@ -115,6 +115,10 @@ final class ProbeModel {
                         || timeMillis - peer.getRequestTimeMillis() > peer.getRoundTripMillis() + TOLERANCE_MILLIS);
     }
 
+    boolean isDisconnected(String peerId) {
+        return isDisconnected.test(peerId);
+    }
+
     boolean hasUnansweredProbe(String peerId) {
         Peer peer = peers.get(peerId);
         return peer != null && !peer.unansweredMillis.isEmpty();
