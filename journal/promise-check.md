@@ -384,3 +384,6 @@ With the last fix, the retirement step alone had 8 such rounds in which the firs
 
 The first version of the first fix waited for the offload before the retirement, and timed out. Acknowledgements travel with messages in the other direction, so idle peers left the
 segment's last messages unacknowledged. The rounds of the retirement step supply them.
+
+The two steps then ran on an empty federation of 12 replicas. The writes took 124 s for 32,806 blocks, all 3 replicas of that organization offloaded the segment, and the retirement step
+passed again, with 410 rounds.
