@@ -204,3 +204,13 @@ Seeds beyond the first few hundred first ran with rules version 4 at commit 4861
 | 3378, `varied` | Three of five Raft logs were corrupt | A scrub skipped a retired segment whose rename was not durable. By reading, a pass that ends just before that rename still missed it | [Fixed](scrub-races-log-retirement.md) |
 | 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. The replica had caught up meanwhile, and so could not skip | [Fixed](state-transfer-pauses-execution.md) |
 | 9719, `varied` | No replica of one organization caught up | Not diagnosed. As in seed 1883, a damaged archive and an erased disk preceded it | Passes with the [fix of seed 1883](block-discarded-before-spare-copy.md) |
+
+## Three failed seeds before release 0.5.0
+
+Seeds 25,001 to 26,000 had three failures. Each was a mistake of the checks.
+
+| Seed | Violation | Cause | Change |
+| --- | --- | --- | --- |
+| 25,110 | An owner had not reported its home as unreachable | The checker [allowed no timeout](unreported-unreachable-home.md) for a retired home | Described there |
+| 25,403 | A member lacked a warning at the end | The contingency probe had just cut its power. It was ready, but its first block [waited](forgery-with-a-majority-of-keys.md) 2.8 s for the stopped faulty peer, and 1.5 s without an event counted as idle. Waiting 1.5 s after the readiness did not help | The probe ends with a write at both organizations |
+| 25,805 | The home showed `condition_lost`, which seemed not to be logged | The home had logged it. The checker found the home's pledge only by the owner's number, which a retirement had kept from the owner | It then looks the pledge up by its id |

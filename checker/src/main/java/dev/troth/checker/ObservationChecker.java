@@ -169,7 +169,7 @@ final class ObservationChecker {
         }
         if ((pledge.getEffectIssued() && !local.effectIssued)
                 || (pledge.getLate() && !local.effectLate)
-                || (pledge.getConditionLost() && local.withheldAtMillis == 0 && (home == null || !home.lost))) {
+                || (pledge.getConditionLost() && local.withheldAtMillis == 0 && !isLostAtHome(pledge, round, home))) {
             violations.add(CORRECT_ANSWERS, "a read returned an effect state of %s that is not logged", pledge.getId());
         }
         if (pledge.hasReceipt()) {
@@ -181,6 +181,16 @@ final class ObservationChecker {
             receipts.checkAnswer(
                     pledge.getReceipt(), Identifiers.getOrganizationId(pledge.getId()), request, local.number != 0);
         }
+    }
+
+    /** {@code home} is null if the owner has not logged the pledge's number, which after a retirement it never may. */
+    private static boolean isLostAtHome(Pledge pledge, @Nullable RoundModel round, @Nullable HomePledge home) {
+        return home != null
+                ? home.lost
+                : round != null
+                        && round.pledges.stream()
+                                .anyMatch(
+                                        logged -> logged.lost && logged.getId().equals(pledge.getId()));
     }
 
     /** The home declines a replacement with its predecessor. The owner logs that only once it has the replacement's number. */

@@ -32,12 +32,7 @@ record ContingencyProbe(
 
     void run() {
         Choices choices = context.createChoices();
-        var resource = PutResourceRequest.newBuilder()
-                .setName(NAME)
-                .setTerms(TermsGenerator.LARGE_RESOURCE)
-                .build();
-        List.of(home, participant)
-                .forEach(owner -> owner.callAndWait(service -> service.putResource(ADMIN, resource), timeout));
+        putResources(NAME);
         long deadlineMillis = context.getSimulation().getWallMillis() + OPEN_MILLIS;
         var round = OpenRoundRequest.newBuilder()
                 .setName(NAME)
@@ -93,7 +88,18 @@ record ContingencyProbe(
         participant.callAndWait(service -> service.reportDelivery(ADMIN, report), timeout);
         cutPower(choices);
         waitForRound(home, "reported as delivering 3 kWh", view -> view.getDeliveredKwh() == 3);
+        // A restarted group's first block waits for a silent peer, and until then the federation only seems idle.
+        putResources(NAME + "-end");
         context.recordStep("completed.contingency_probe", "");
+    }
+
+    private void putResources(String name) {
+        var resource = PutResourceRequest.newBuilder()
+                .setName(name)
+                .setTerms(TermsGenerator.LARGE_RESOURCE)
+                .build();
+        List.of(home, participant)
+                .forEach(owner -> owner.callAndWait(service -> service.putResource(ADMIN, resource), timeout));
     }
 
     private void submitPledge(SimulatedOrganization owner, int price, Escrow escrow) {
