@@ -366,7 +366,7 @@ class TrustTest {
     void waitsAgainForAFirstUrlThatHasBeenSilent() throws Exception {
         clock.suspendsShortTimeouts = true;
         // It accepts no connection, so no TLS handshake ends.
-        try (var silentServer = new ServerSocket(0, 1_000, InetAddress.getByName("127.0.0.1"));
+        try (var silentServer = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
                 var client = newBuilder(1)
                         .setUrls(List.of(
                                 "https://127.0.0.1:" + silentServer.getLocalPort(),
