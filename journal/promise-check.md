@@ -387,3 +387,11 @@ segment's last messages unacknowledged. The rounds of the retirement step supply
 
 The two steps then ran on an empty federation of 12 replicas. The writes took 124 s for 32,806 blocks, all 3 replicas of that organization offloaded the segment, and the retirement step
 passed again, with 410 rounds.
+
+### The first whole run that passed
+
+Another model that wrote none of the product ran the script at `3d8bcc54`, which has the product code of the release, for 17 minutes on 10 cores. It had no violation in 2,559 rounds under 88 faults,
+and caught all 141 planted errors. The benchmark's checker found none in 333,559 pledges. The writes for the offload were needed.
+
+Of 1,052 finalized dispatch rounds, 213 were half-executed, and 20 of those had no warning. In 18 the plant's own feed did not answer, and in one an outage kept a decline from the home for 14.5 s.
+The last is reported as an acknowledgement that was not yet overdue. Its owner had lost power while it acknowledged, in a round of rules version 4, which does not warn of a silent owner.

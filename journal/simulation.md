@@ -205,9 +205,9 @@ Seeds beyond the first few hundred first ran with rules version 4 at commit 4861
 | 3586, `varied` | A pledge was late, 10 s after the last fault | A state transfer paused execution until its installation timed out. The replica had caught up meanwhile, and so could not skip | [Fixed](state-transfer-pauses-execution.md) |
 | 9719, `varied` | No replica of one organization caught up | Not diagnosed. As in seed 1883, a damaged archive and an erased disk preceded it | Passes with the [fix of seed 1883](block-discarded-before-spare-copy.md) |
 
-## Three failed seeds before release 0.5.0
+## Five failed seeds before release 0.5.0
 
-Seeds 25,001 to 26,000 had three failures. Each was a mistake of the checks.
+Seeds 25,001 to 27,000 had five failures. Each was a mistake of the checks. Seeds 26,747 and 26,866 failed like 25,403, and pass with its change, but were not traced separately.
 
 | Seed | Violation | Cause | Change |
 | --- | --- | --- | --- |
