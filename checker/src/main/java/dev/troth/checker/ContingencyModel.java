@@ -170,8 +170,8 @@ final class ContingencyModel {
         return hasConditionalStandby()
                 && Terms.confirmsFirmPledges(terms)
                 && round.pledges.stream()
-                        .anyMatch(pledge ->
-                                round.isUnsupportive(pledge) && !round.retiredIds.contains(pledge.organizationId));
+                        .anyMatch(pledge -> round.isExcludedFromConditions(pledge)
+                                && !round.retiredIds.contains(pledge.organizationId));
     }
 
     /** Returns the definition of the next call, if no owner is silent or overdue and no call can rest on an unsupportive effect. */
@@ -180,7 +180,7 @@ final class ContingencyModel {
         if (closing == null
                 || !round.blockVersion.includesVersion5()
                 || !findSilentOwnerIds().isEmpty()
-                || (hasConditionalStandby() && round.pledges.stream().anyMatch(round::isUnsupportive))
+                || (hasConditionalStandby() && round.pledges.stream().anyMatch(round::isExcludedFromConditions))
                 || !findUnreachableOwnerIds().isEmpty()
                 || round.pledges.stream().anyMatch(pledge -> closing.isOverdue(pledge.organizationId))) {
             return Optional.empty();
@@ -198,7 +198,7 @@ final class ContingencyModel {
                 solver.conditions,
                 liveKw,
                 expectedKw,
-                solver.select(round::isUnsupportive),
+                solver.select(round::isExcludedFromConditions),
                 solver.select(HomePledge::isCallable)));
     }
 
@@ -406,7 +406,7 @@ final class ContingencyModel {
                 .forEach((ownerId, own) -> {
                     BitSet supported = round.getSolver()
                             .solveCalled(pledge -> expected.get(pledge.number - 1)
-                                    && !round.isUnsupportive(pledge)
+                                    && !round.isExcludedFromConditions(pledge)
                                     && (pledge.organizationId.equals(ownerId)
                                             || !(silentIds.contains(pledge.organizationId)
                                                     || isKnownOverdue.test(pledge))));

@@ -254,7 +254,7 @@ final class RoundModel {
     }
 
     /** Returns whether no condition may rest on {@code pledge}, because its acknowledgement expired or its owner is retired. */
-    boolean isUnsupportive(HomePledge pledge) {
+    boolean isExcludedFromConditions(HomePledge pledge) {
         return warnings != null
                 && blockVersion.includesVersion5()
                 && pledge.isCommitted()
@@ -274,7 +274,7 @@ final class RoundModel {
         return withholdsEffectsOnRetiredOwners(timeMillis)
                 && pledges.stream().anyMatch(pledge -> pledge.isLive() && pledge.deferred && !pledge.activated)
                 && pledges.stream()
-                        .anyMatch(pledge -> isUnsupportive(pledge)
+                        .anyMatch(pledge -> isExcludedFromConditions(pledge)
                                 || (pledge.isLive() && retiredIds.contains(pledge.organizationId)));
     }
 

@@ -147,8 +147,9 @@ final class SupportChecker {
     }
 
     private Predicate<HomePledge> matchHolding(Predicate<HomePledge> filter) {
-        BitSet holding = solver.solveCalled(pledge ->
-                pledge.isLive() && filter.test(pledge) && (mayRestOnRetiredOwners || !round.isUnsupportive(pledge)));
+        BitSet holding = solver.solveCalled(pledge -> pledge.isLive()
+                && filter.test(pledge)
+                && (mayRestOnRetiredOwners || !round.isExcludedFromConditions(pledge)));
         return pledge -> holding.get(pledge.number - 1);
     }
 

@@ -97,7 +97,7 @@ final class MembershipFetch {
         Scheduler scheduler = context.factory().getScheduler();
         if (markPending(firstChannel.getUrl())) {
             scheduler.runLater(this::askOtherReplicas, hedgeDelay);
-            scheduler.runLater(this::finish, hedgeDelay.plus(SilenceCheck.NEW_CONNECTION_TIMEOUT));
+            scheduler.runLater(this::finish, hedgeDelay.plus(LivenessProbe.NEW_CONNECTION_TIMEOUT));
             sendRequest(firstChannel);
         }
     }

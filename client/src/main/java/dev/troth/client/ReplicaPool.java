@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the replica that takes new calls, and detects one that has stopped answering.
  *
  * <p>A slow call proves nothing: long polls and pledges to a distant home are slow by design. So when a replica with
- * open calls is silent, the pool runs a {@link SilenceCheck}. It abandons the replica only if that fails and another
+ * open calls is silent, the pool runs a {@link LivenessProbe}. It abandons the replica only if that fails and another
  * replica answers ready. When all replicas are slow, calls stay where they are and add no retries to the overload.
  */
 final class ReplicaPool implements AutoCloseable {
@@ -147,7 +147,7 @@ final class ReplicaPool implements AutoCloseable {
         if (closed) {
             return;
         }
-        Duration delay = SilenceCheck.getTimeUntilSilence(getCurrent(), failoverTimeout);
+        Duration delay = LivenessProbe.getTimeUntilSilence(getCurrent(), failoverTimeout);
         scheduler.runLater(
                 this::checkSilentReplicas,
                 delay.isPositive() && delay.compareTo(CHECK_INTERVAL) < 0 ? delay : CHECK_INTERVAL);
@@ -156,7 +156,7 @@ final class ReplicaPool implements AutoCloseable {
             long silenceNanos = nowNanos - channel.getLastProgressNanos();
             if (channel.hasOpenCalls()) {
                 long uncheckedNanos = nowNanos - lastCheckNanosByChannel.computeIfAbsent(channel, ignored -> nowNanos);
-                if ((SilenceCheck.isSilent(channel, failoverTimeout) || uncheckedNanos > failoverTimeout.toNanos())
+                if ((LivenessProbe.isSilent(channel, failoverTimeout) || uncheckedNanos > failoverTimeout.toNanos())
                         && channelsUnderCheck.add(channel)) {
                     lastCheckNanosByChannel.put(channel, nowNanos);
                     checkReplica(channel);
@@ -172,7 +172,7 @@ final class ReplicaPool implements AutoCloseable {
     private void checkReplica(ReplicaChannel suspect) {
         // The pool's token may have been revoked, and a refusal does not say whether a replica is ready.
         String probeToken = suspect.findOpenCallToken().orElse(token);
-        var check = new SilenceCheck(channels, suspect, probeToken, failoverTimeout, updateBackoffFactor());
+        var check = new LivenessProbe(channels, suspect, probeToken, failoverTimeout, updateBackoffFactor());
         pollUntil(check::pollProbes, () -> {
             try (check) {
                 ReplicaChannel replacement = check.getReplacement();
@@ -188,7 +188,7 @@ final class ReplicaPool implements AutoCloseable {
     /** Any answer, and a refused connection, shows that calls to {@code abandoned} no longer hang. */
     private void checkRecovery(ReplicaChannel abandoned) {
         long deadlineNanos = scheduler.getNanos()
-                + SilenceCheck.NEW_CONNECTION_TIMEOUT.plus(failoverTimeout).toNanos();
+                + LivenessProbe.NEW_CONNECTION_TIMEOUT.plus(failoverTimeout).toNanos();
         ReplicaChannel copy = abandoned.createCopy();
         var probe = new ReplicaProbe(copy, token);
         probe.sendRequestIfDue();

@@ -1,7 +1,7 @@
 package dev.troth.core.actor;
 
 /** A message from another organization or from this one, either parsed or read in place. */
-public sealed interface Inbound permits InboundMessage, PlainPledgeMessage {
+public sealed interface Inbound permits InboundMessage, FastPathPledgeMessage {
     String sender();
 
     String roundId();

@@ -2,8 +2,8 @@ package dev.troth.core.actor;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
-import static dev.troth.core.actor.PlainPledgeMessage.NAME_HEADER_SIZE;
-import static dev.troth.core.actor.PlainPledgeMessage.TERMS_HASH_FIELD_SIZE;
+import static dev.troth.core.actor.FastPathPledgeMessage.NAME_HEADER_SIZE;
+import static dev.troth.core.actor.FastPathPledgeMessage.TERMS_HASH_FIELD_SIZE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.CodedInputStream;
@@ -19,7 +19,7 @@ import dev.troth.protocol.Identifiers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes a {@link PlainPledgeMessage} in untrusted bytes. It accepts only the canonical encoding of a message that
+ * Recognizes a {@link FastPathPledgeMessage} in untrusted bytes. It accepts only the canonical encoding of a message that
  * the parser and the validation also accept, and leaves every other one, valid or not, to them. Not thread-safe.
  */
 public final class PlainPledgeScanner {
@@ -43,7 +43,7 @@ public final class PlainPledgeScanner {
      *
      * @param localRoundId the message's round if this organization sent it, and otherwise null
      */
-    public @Nullable PlainPledgeMessage scanMessage(
+    public @Nullable FastPathPledgeMessage scanMessage(
             String sender, long sequence, @Nullable String localRoundId, PackedBytes batch, int index) {
         int start = batch.getOffset(index);
         bytes = batch.getArray();
@@ -85,7 +85,7 @@ public final class PlainPledgeScanner {
         if (number == INVALID || position != bodyEnd || !skipTermsHash()) {
             return null;
         }
-        return new PlainPledgeMessage(
+        return new FastPathPledgeMessage(
                 sender,
                 sequence,
                 localRoundId != null ? localRoundId : decodeRoundId(isOffer ? organizationId : sender, start),

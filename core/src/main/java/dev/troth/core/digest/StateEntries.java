@@ -47,7 +47,7 @@ final class StateEntries {
     void hashEntries(byte[] key, byte[] value, EntryHashes hashes) {
         switch (Table.findByKey(key)) {
             case LIVE_PARTICIPATION, RETIRED_PARTICIPATION -> hashActor(participations, key, value, hashes);
-            case LIVE_ROUND, RETIRED_ROUND -> hashActor(rounds, key, value, hashes);
+            case LIVE_ROUND, ARCHIVED_ROUND -> hashActor(rounds, key, value, hashes);
             case PLEDGE_PAGE -> hashPledgeRow(participations, key, value, PledgePage.CAPACITY, hashes);
             case ACCEPTED_PLEDGE_CHUNK ->
                 hashPledgeRow(rounds, key, value, AcceptedPledgeEncoding.CHUNK_CAPACITY, hashes);

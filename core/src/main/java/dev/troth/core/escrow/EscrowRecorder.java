@@ -4,7 +4,7 @@ import static dev.troth.proto.LockState.LOCK_STATE_QUEUED;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
-import dev.troth.core.actor.PlainPledgeMessage;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.codec.EscrowEventCodec;
 import dev.troth.core.escrow.event.NewPledge;
@@ -195,7 +195,7 @@ final class EscrowRecorder {
         }
     }
 
-    void recordAcceptance(Participation round, OwnPledge pledge, PlainPledgeMessage answer) {
+    void recordAcceptance(Participation round, OwnPledge pledge, FastPathPledgeMessage answer) {
         recordEvent(round, pledge, new PledgeEvent.Answered(answer.sequence(), answer.number(), null));
     }
 

@@ -167,7 +167,7 @@ final class GrantPass {
         }
         claims.forEach(claim -> enterKw(claim, claim.grant.getGrantedKw()));
 
-        GrantRivals rivals = new GrantRivals(resource, honoursIntents);
+        ConflictingClaims rivals = new ConflictingClaims(resource, honoursIntents);
         for (Claim claim : claims) {
             GrantReport report = createReport(claim);
             if (report.equals(claim.grant.getReport())) {

@@ -6,7 +6,7 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import dev.troth.core.actor.PlainPledgeMessage;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.codec.PledgeTermsCodec;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
@@ -87,7 +87,7 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
     }
 
     /** Requires a pledge of a round that has not retired. */
-    final boolean hasNameAndTerms(PlainPledgeMessage message) {
+    final boolean hasNameAndTerms(FastPathPledgeMessage message) {
         return message.kw() == getKw()
                 && message.isShared() == isShared()
                 && message.hasResource(getResourceId())

@@ -6,10 +6,10 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_CLOSE;
 
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
-import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Prefetcher;
@@ -177,7 +177,7 @@ final class Dispatcher {
     private void deliverMessage(Inbound inbound) {
         switch (inbound) {
             case InboundMessage parsed -> deliverParsedMessage(parsed);
-            case PlainPledgeMessage plain -> {
+            case FastPathPledgeMessage plain -> {
                 if (!(plain.isOffer()
                         ? actors.rounds.tryAcceptOffer(plain)
                         : actors.escrow.tryApplyAcceptance(plain))) {

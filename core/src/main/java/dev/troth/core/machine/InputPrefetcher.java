@@ -1,8 +1,8 @@
 package dev.troth.core.machine;
 
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
-import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.escrow.EscrowPrefetcher;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.round.RoundPrefetching;
@@ -37,7 +37,7 @@ final class InputPrefetcher {
         for (int index = 0; index < group.size(); index++) {
             Inbound inbound = group.get(index).inbound();
             boolean isToHome = inbound.isOffer();
-            if (inbound instanceof PlainPledgeMessage plain) {
+            if (inbound instanceof FastPathPledgeMessage plain) {
                 nameHashes[index] = plain.nameHash();
             } else if (inbound instanceof InboundMessage parsed) {
                 nameHashes[index] = parsed.message().getOffer().getName().hashCode();

@@ -3,7 +3,7 @@ package dev.troth.core.round;
 import static dev.troth.core.round.PledgeChunk.CAPACITY;
 
 import dev.troth.core.actor.EffectResponses;
-import dev.troth.core.actor.PlainPledgeMessage;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
@@ -124,7 +124,7 @@ public final class AcceptedPledges implements ClosingPledges {
         return indexAddedOffer(ownerIndex, offer.getName().hashCode(), offer.getSerializedSize());
     }
 
-    int addOffer(int ownerIndex, PlainPledgeMessage offer) {
+    int addOffer(int ownerIndex, FastPathPledgeMessage offer) {
         getPartialChunk().addOffer(ownerIndex, offer, product);
         return indexAddedOffer(ownerIndex, offer.nameHash(), offer.getBodySize());
     }
@@ -155,7 +155,7 @@ public final class AcceptedPledges implements ClosingPledges {
         return getNameIndex().find(organizationId, name.hashCode(), () -> name);
     }
 
-    int findIndex(PlainPledgeMessage offer) {
+    int findIndex(FastPathPledgeMessage offer) {
         return getNameIndex().find(offer.sender(), offer.nameHash(), offer::decodeName);
     }
 
@@ -478,7 +478,7 @@ public final class AcceptedPledges implements ClosingPledges {
     private static Supplier<AcceptedPledgeChunk> createPartialChunkReader(StateReader store, String roundId) {
         return () -> Objects.requireNonNullElseGet(
                         Table.LIVE_ROUND.findRow(store, RoundRow.parser(), roundId),
-                        () -> Table.RETIRED_ROUND.getRow(store, RoundRow.parser(), roundId))
+                        () -> Table.ARCHIVED_ROUND.getRow(store, RoundRow.parser(), roundId))
                 .getPartialChunk();
     }
 

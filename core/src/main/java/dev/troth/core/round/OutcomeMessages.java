@@ -99,14 +99,14 @@ final class OutcomeMessages {
         ByteString summaryBytes = summary.toByteString();
         ByteString logHash = round.getDigest().getLogHash();
         boolean hasDeferredEffects = !round.getSettlement().getDeferred().isEmpty();
-        List<String> bystanderIds = new ArrayList<>(audience.size());
+        List<String> nonParticipantIds = new ArrayList<>(audience.size());
         for (int index = 0; index < audience.size(); index++) {
             String receiver = audience.getOrganizationId(index);
             int inputsStart = offsets[2 * index];
             int start = offsets[2 * index + 1];
             int end = offsets[2 * index + 2];
             if (start == end) {
-                bystanderIds.add(receiver);
+                nonParticipantIds.add(receiver);
                 continue;
             }
             if (inputsStart < start) {
@@ -127,9 +127,9 @@ final class OutcomeMessages {
                 output.endMessage(mark);
             });
         }
-        if (!bystanderIds.isEmpty()) {
+        if (!nonParticipantIds.isEmpty()) {
             sink.broadcast(
-                    bystanderIds,
+                    nonParticipantIds,
                     StreamMessage.newBuilder()
                             .setRoundName(round.getName())
                             .setOutcome(Outcome.newBuilder().setSummary(summary))

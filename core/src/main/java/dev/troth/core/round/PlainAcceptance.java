@@ -1,6 +1,6 @@
 package dev.troth.core.round;
 
-import dev.troth.core.actor.PlainPledgeMessage;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.OfferAnswered;
@@ -12,7 +12,7 @@ import dev.troth.proto.StreamMessage;
  * Writes the event and the answer of an accepted offer by copying the offer's bytes. They are most of a home's output.
  * {@link RoundReplay} builds them as objects, and so checks this class.
  */
-record PlainAcceptance(PlainPledgeMessage offer, int number, long timeMillis) {
+record PlainAcceptance(FastPathPledgeMessage offer, int number, long timeMillis) {
     /** Writes the fields of a {@link RoundEvent}. */
     void writeEvent(WireWriter output) {
         int causeMark = output.beginMessage(RoundEvent.CAUSE_FIELD_NUMBER);

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.troth.core.actor.PlainPledgeMessage;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.WireReader;
 import dev.troth.core.codec.OfferCodec;
 import dev.troth.core.state.Prefetcher;
@@ -132,7 +132,7 @@ final class PledgeChunk {
         addEntry(ownerIndex, offer, output.getSize() - offerBytes, roundProduct);
     }
 
-    void addOffer(int ownerIndex, PlainPledgeMessage offer, String roundProduct) {
+    void addOffer(int ownerIndex, FastPathPledgeMessage offer, String roundProduct) {
         var output = new WireWriter(offers, offerBytes);
         output.writeRawBytes(offer.bytes(), offer.bodyStart(), offer.getBodySize());
         setOffers(output);

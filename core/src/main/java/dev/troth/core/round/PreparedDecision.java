@@ -1,25 +1,25 @@
 package dev.troth.core.round;
 
-import dev.troth.core.closing.Forecast;
 import dev.troth.core.closing.HomeContext;
+import dev.troth.core.closing.PrecomputedSelection;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import org.jspecify.annotations.Nullable;
 
-/** A round's {@link Forecast} with its messages. The round drops it when a pledge changes, and nothing stores it. */
+/** A round's {@link PrecomputedSelection} with its messages. The round drops it when a pledge changes, and nothing stores it. */
 public final class PreparedDecision {
     /** A larger round would delay the next block, for a result that one more pledge discards. */
     private static final int MAX_WORK_AHEAD = 20_000;
 
-    private final Forecast forecast;
+    private final PrecomputedSelection selection;
     private final OutcomeMessages messages;
 
-    private PreparedDecision(RoundActor round, Forecast forecast) {
-        this.forecast = forecast;
-        messages = new OutcomeMessages(round, forecast.getDecision());
+    private PreparedDecision(RoundActor round, PrecomputedSelection selection) {
+        this.selection = selection;
+        messages = new OutcomeMessages(round, selection.getDecision());
         // Each message memoizes its size, which spares the deciding block a pass.
-        var _ = forecast.getDecision().getSerializedSize();
+        var _ = selection.getDecision().getSerializedSize();
     }
 
     /** Prepares the decision of an open round that has none, and returns the work done, in pledges. */
@@ -35,17 +35,17 @@ public final class PreparedDecision {
         return work;
     }
 
-    /** Returns the round's next event if that is the forecast decision, and otherwise null. */
+    /** Returns the round's next event if that is the precomputed decision, and otherwise null. */
     static @Nullable RoundEvent findEvent(RoundActor round, HomeContext home) {
         if (!round.isClosingWithGrants()) {
             return null;
         }
         // Ordinary rounds take this path too, so that it is compiled before the first common deadline.
-        if (round.findPreparedDecision() == null && Forecast.isApplicable(round, home)) {
+        if (round.findPreparedDecision() == null && PrecomputedSelection.isApplicable(round, home)) {
             prepareDecision(round);
         }
         PreparedDecision prepared = round.findPreparedDecision();
-        return prepared == null ? null : prepared.forecast.findEvent(round, home);
+        return prepared == null ? null : prepared.selection.findEvent(round, home);
     }
 
     /** Returns the messages of the round's {@code decision}, and drops what was prepared. */
@@ -58,18 +58,18 @@ public final class PreparedDecision {
     }
 
     int getPledgeCount() {
-        return forecast.getDecision().getDispositions().getNumbersCount();
+        return selection.getDecision().getDispositions().getNumbersCount();
     }
 
     private boolean hasMessagesOf(RoundDecided decision) {
-        RoundDecided expected = forecast.getDecision();
+        RoundDecided expected = selection.getDecision();
         return expected.getDispositions().equals(decision.getDispositions())
                 && expected.getConditionInputsList().equals(decision.getConditionInputsList());
     }
 
     static @Nullable PreparedDecision create(RoundActor round) {
-        Forecast forecast = Forecast.compute(round);
-        return forecast == null ? null : new PreparedDecision(round, forecast);
+        PrecomputedSelection selection = PrecomputedSelection.compute(round);
+        return selection == null ? null : new PreparedDecision(round, selection);
     }
 
     private static void prepareDecision(RoundActor round) {

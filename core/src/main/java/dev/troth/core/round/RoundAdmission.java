@@ -4,8 +4,8 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 
 import dev.troth.core.actor.EventLog;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.FlowWindows;
-import dev.troth.core.actor.PlainPledgeMessage;
 import dev.troth.core.actor.Refusals;
 import dev.troth.core.actor.RoundBudget;
 import dev.troth.core.actor.Streams;
@@ -188,7 +188,7 @@ public final class RoundAdmission {
     }
 
     /** As above, but returns false for an offer that only flow control could admit. It reads no stream. */
-    boolean tryChargeOffer(RoundActor round, PlainPledgeMessage offer) {
+    boolean tryChargeOffer(RoundActor round, FastPathPledgeMessage offer) {
         if (log.getRules().has(Feature.OFFER_BUDGET)) {
             int charge = OfferMemory.computePlainCharge(offer.getBodySize());
             if (!offerBudget.canAdmit(round, offer.sender(), charge) || getOfferHeadroomBytes(offer.sender()) <= 0) {

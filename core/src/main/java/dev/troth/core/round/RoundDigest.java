@@ -1,7 +1,7 @@
 package dev.troth.core.round;
 
 import com.google.protobuf.ByteString;
-import dev.troth.core.actor.PlainPledgeMessage;
+import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
@@ -42,7 +42,7 @@ final class RoundDigest {
         }
     }
 
-    boolean hasTermsOf(PlainPledgeMessage offer) {
+    boolean hasTermsOf(FastPathPledgeMessage offer) {
         return hashes != null && offer.hasTermsHash(hashes, Hashes.SIZE);
     }
 

@@ -35,7 +35,7 @@ public enum Table {
     RETIRED_PARTICIPATION(0x09),
     PLEDGE_PAGE(0x0A),
     LIVE_ROUND(0x0B),
-    RETIRED_ROUND(0x0C),
+    ARCHIVED_ROUND(0x0C),
     ACCEPTED_PLEDGE_CHUNK(0x0D),
     GRANT(0x0E),
     /** The id is the secret's hash, in hexadecimal. */

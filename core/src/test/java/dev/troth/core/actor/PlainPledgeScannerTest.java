@@ -86,7 +86,7 @@ class PlainPledgeScannerTest {
     /** Returns whether the scanner recognized {@code bytes}. */
     private static boolean checkScan(ByteString bytes) throws InvalidProtocolBufferException {
         PackedBytes batch = PackedBytes.split(bytes.concat(bytes), new int[] {0, bytes.size(), 2 * bytes.size()});
-        PlainPledgeMessage plain = new PlainPledgeScanner("own").scanMessage("peer", 0, null, batch, 1);
+        FastPathPledgeMessage plain = new PlainPledgeScanner("own").scanMessage("peer", 0, null, batch, 1);
         if (plain == null) {
             return false;
         }

@@ -51,7 +51,7 @@ final class StateEntriesTest {
                 }));
 
         assertThat(hashEntries(
-                        Table.RETIRED_ROUND,
+                        Table.ARCHIVED_ROUND,
                         round.toBuilder().setPartialChunk(chunk).build().toByteArray()))
                 .containsExactly(
                         hashEntry(Table.ACCEPTED_PLEDGE_CHUNK.getKey(ROUND_ID, 32), pledges),

@@ -134,7 +134,7 @@ final class StateDigestTest {
         version4Height = Integer.MAX_VALUE;
         executeAllBlocks();
         ByteString expected = computeDigest();
-        RoundRow round = Table.RETIRED_ROUND.getRow(store, RoundRow.parser(), "home:r1");
+        RoundRow round = Table.ARCHIVED_ROUND.getRow(store, RoundRow.parser(), "home:r1");
         int lastIndex = round.getPledgeCount() / 32 - 1;
         AcceptedPledgeChunk last =
                 Table.ACCEPTED_PLEDGE_CHUNK.getRow(store, AcceptedPledgeChunk.parser(), "home:r1", lastIndex);
@@ -145,7 +145,7 @@ final class StateDigestTest {
 
         store.write(List.of(
                 Table.ACCEPTED_PLEDGE_CHUNK.encodeDeletion("home:r1", lastIndex),
-                Table.RETIRED_ROUND.encodeDeletion("home:r1"),
+                Table.ARCHIVED_ROUND.encodeDeletion("home:r1"),
                 Table.LIVE_ROUND.encodeRow(
                         round.toBuilder().setPartialChunk(joined).build(), "home:r1")));
 

@@ -47,7 +47,7 @@ final class GroupMonitor {
     private boolean defersToMember;
     private long tickCount;
     private boolean current;
-    /** The first tick that no {@link PeerSurvey} of this group affects. */
+    /** The first tick that no {@link PeerStateQuery} of this group affects. */
     private long surveyEndTick;
     /** The consecutive ticks at which this replica was current. */
     private long currentTickCount;

@@ -20,7 +20,7 @@ final class PeerContext {
     private final String replicaId;
     private final InboxState initialInboxState;
     private final KeySet initialKeySet;
-    private final SpareConnections spareConnections;
+    private final IdleConnectionPool idleConnectionPool;
     private final PeerDirectory directory;
     private final RetirementTable retirements = new RetirementTable();
     private final ReceptionMonitor reception = new ReceptionMonitor();
@@ -31,7 +31,7 @@ final class PeerContext {
         this.organizationId = organizationId;
         this.replicaId = replicaId;
         this.directory = new PeerDirectory(federation);
-        this.spareConnections = new SpareConnections(environment.getNetwork());
+        this.idleConnectionPool = new IdleConnectionPool(environment.getNetwork());
         this.initialInboxState = InboxState.create(federation, organizationId);
         this.initialKeySet = Objects.requireNonNull(
                 KeySets.findInitialKeySet(federation, organizationId), "the federation lacks " + organizationId);
@@ -121,8 +121,8 @@ final class PeerContext {
                 peerId, directory.selectLatest(peerId, getInboxState().getKeySet(peerId)));
     }
 
-    SpareConnections getSpareConnections() {
-        return spareConnections;
+    IdleConnectionPool getIdleConnectionPool() {
+        return idleConnectionPool;
     }
 
     LinkSettings getSettings() {

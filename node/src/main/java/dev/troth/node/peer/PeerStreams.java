@@ -267,11 +267,11 @@ public final class PeerStreams implements Projection {
      */
     public CompletableFuture<SortedMap<String, ReceptionReport>> surveyPeers(List<String> peerIds) {
         surveyCount.incrementAndGet();
-        return new PeerSurvey(
+        return new PeerStateQuery(
                         context,
                         sendExecutor,
                         peerIds,
-                        PeerSurvey.Goal.UNREACHABLE,
+                        PeerStateQuery.Goal.UNREACHABLE,
                         context.getKeySet().getEpoch())
                 .start()
                 .whenComplete((_, _) -> surveyCount.decrementAndGet());
@@ -284,7 +284,7 @@ public final class PeerStreams implements Projection {
     public CompletableFuture<SortedMap<String, ReceptionReport>> collectReceptionReports(long keyEpoch) {
         List<String> peerIds =
                 getPeerStatuses().stream().map(PeerStatus::getOrganizationId).toList();
-        return new PeerSurvey(context, sendExecutor, peerIds, PeerSurvey.Goal.ANY_REPORT, keyEpoch).start();
+        return new PeerStateQuery(context, sendExecutor, peerIds, PeerStateQuery.Goal.ANY_REPORT, keyEpoch).start();
     }
 
     /**
@@ -439,13 +439,13 @@ public final class PeerStreams implements Projection {
         group.onTick(report, historyStatus.get(), initialTerm.getAsLong(), handshakeTerms);
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
-        openNextSpareConnection();
+        openNextIdleConnection();
         sendExecutor.schedule(
                 HeartbeatSchedule.computeDelay(context.getEnvironment().getWallMillis(), intervalMillis), this::onTick);
     }
 
     /** Takes one peer a tick, so that a start causes no burst of handshakes. */
-    private void openNextSpareConnection() {
+    private void openNextIdleConnection() {
         InboxState state = context.getInboxState();
         int organizationCount = state.getFederation().getOrganizationsCount();
         int ordinal = context.getOrdinal();
@@ -457,7 +457,7 @@ public final class PeerStreams implements Projection {
                 && state.hasPeer(peerId)
                 && !context.getRetirements().isRetired(peerId)) {
             List<Member> members = context.listPeerMembers(peerId);
-            context.getSpareConnections()
+            context.getIdleConnectionPool()
                     .openSpare(
                             peerId, members.get(context.getFirstMemberIndex(context.getReplicaId()) % members.size()));
         }

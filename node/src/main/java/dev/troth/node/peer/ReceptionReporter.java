@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a peer's {@link PeerSurvey}. It sends nothing unless this replica leads a majority. Thread-safe. */
+/** Answers a peer's {@link PeerStateQuery}. It sends nothing unless this replica leads a majority. Thread-safe. */
 final class ReceptionReporter {
     private static final long MAX_QUEUED_BYTES = 64 << 10;
 

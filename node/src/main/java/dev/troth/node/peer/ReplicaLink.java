@@ -172,7 +172,7 @@ final class ReplicaLink {
             var listener = new FrameListener<>(
                     receiver.getExecutor(), StreamResponse.parser(), MAX_PENDING_RESPONSE_BYTES, this);
             connection = proxyId == null
-                    ? receiver.getContext().getSpareConnections().takeConnection(organizationId, member, listener)
+                    ? receiver.getContext().getIdleConnectionPool().takeConnection(organizationId, member, listener)
                     : receiver.getTunnels().connect(proxyId, organizationId, member, listener);
         }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slow route is not a failed one. Any received byte is progress, and only the active subscription fetches a backlog,
  * because the routes may share one narrow link. In case they do not, a congested stream tries a standby at growing intervals,
- * or a {@link RelayTrial} if it is relayed.
+ * or a {@link HedgedRelayRequest} if it is relayed.
  *
  * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
  * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
@@ -80,7 +80,7 @@ final class RouteSelector {
     private @Nullable Subscription active;
     private @Nullable Subscription standby;
     private @Nullable Subscription lastWorking;
-    private @Nullable RelayTrial relayTrial;
+    private @Nullable HedgedRelayRequest hedgedRelayRequest;
     private long standbyDelayMillis;
     private long standbyHoldMillis;
     private long queuedHoldMillis;
@@ -139,8 +139,8 @@ final class RouteSelector {
         probeDirectRoutes();
         probeProxies();
         updateStandby();
-        updateRelayTrial(elapsedMillis);
-        if (unhealthyMillis >= RELAY_DELAY_MILLIS || (hasOverdueRelay() && relayTrial == null)) {
+        updateHedgedRelayRequest(elapsedMillis);
+        if (unhealthyMillis >= RELAY_DELAY_MILLIS || (hasOverdueRelay() && hedgedRelayRequest == null)) {
             probeRelay();
         }
     }
@@ -157,27 +157,27 @@ final class RouteSelector {
     }
 
     private boolean isOnTrial(Subscription subscription) {
-        return relayTrial != null && subscription.equals(relayTrial.getCandidate());
+        return hedgedRelayRequest != null && subscription.equals(hedgedRelayRequest.getCandidate());
     }
 
     /** Leaving {@code overdue} during a transfer would discard it, and {@code candidate} may be no faster. */
     private void replaceOverdueRelay(Subscription overdue, Subscription candidate) {
         if (!candidate.relayed || !overdue.isTransferring() || !stream.hasBacklog(candidate)) {
             activateRoute(candidate);
-        } else if (relayTrial == null && !candidate.equals(overdue)) {
-            relayTrial = new RelayTrial(
+        } else if (hedgedRelayRequest == null && !candidate.equals(overdue)) {
+            hedgedRelayRequest = new HedgedRelayRequest(
                     candidate, stalls.applyBackoff(STANDBY_TRIAL_MILLIS) + 2 * candidate.firstAnswerMillis);
             subscriptions.stream().filter(this::isRelayProbe).toList().forEach(this::cancel);
             stream.sendRequest(candidate);
         }
     }
 
-    private void updateRelayTrial(long elapsedMillis) {
-        RelayTrial trial = relayTrial;
+    private void updateHedgedRelayRequest(long elapsedMillis) {
+        HedgedRelayRequest trial = hedgedRelayRequest;
         if (trial == null || (hasOverdueRelay() && !trial.pollExpiry(elapsedMillis))) {
             return;
         }
-        relayTrial = null;
+        hedgedRelayRequest = null;
         cancel(trial.getCandidate());
         stalls.doubleTimeouts();
     }
@@ -241,8 +241,8 @@ final class RouteSelector {
         if (subscription.equals(active) || subscription.equals(standby) || fallback.usesSubscription(subscription)) {
             return Long.MAX_VALUE;
         }
-        if (relayTrial != null && isOnTrial(subscription)) {
-            return relayTrial.getWindowBytes();
+        if (hedgedRelayRequest != null && isOnTrial(subscription)) {
+            return hedgedRelayRequest.getWindowBytes();
         }
         boolean mayHaveBacklog = congestion.isCongested() || unhealthyMillis >= UNREACHABLE_DELAY_MILLIS;
         return mayHaveBacklog ? 0 : PROBE_BYTES - subscription.receivedBytes;
@@ -337,7 +337,7 @@ final class RouteSelector {
         fallback.onRouteChanged(active, subscription);
         active = subscription;
         relayProbeCount = 0;
-        relayTrial = null;
+        hedgedRelayRequest = null;
         subscription.unproductiveMillis = 0;
         subscription.stalledMillis = 0;
     }

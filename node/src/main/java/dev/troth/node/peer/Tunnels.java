@@ -91,7 +91,7 @@ final class Tunnels {
         }
         var forwarder = new Forwarder(tunnel);
         Connection upstream =
-                context.getSpareConnections().takeConnection(target.getOrganizationId(), member, forwarder);
+                context.getIdleConnectionPool().takeConnection(target.getOrganizationId(), member, forwarder);
         upstreams.put(key, new Upstream(upstream, forwarder));
         tunnel.setListener(new Forwarder(upstream));
     }

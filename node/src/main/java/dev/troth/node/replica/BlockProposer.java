@@ -60,7 +60,7 @@ final class BlockProposer {
 
     private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
 
-    /** By then, a follower that shares this leader's slow link has reported that it is unfit too. */
+    /** By then, a follower that shares this leader's slow link has reported that it is ineligible too. */
     private static final Duration TIME_CONFIRMATION_TIMEOUT = Duration.ofSeconds(8);
 
     private final Environment environment;

@@ -26,12 +26,12 @@ import dev.troth.node.history.BlockListener;
 import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.history.Projection;
 import dev.troth.node.peer.PeerStreams;
-import dev.troth.node.replica.admin.DiskDeclarations;
 import dev.troth.node.replica.admin.FormerMemberFilter;
 import dev.troth.node.replica.admin.KeyHistoryExchange;
 import dev.troth.node.replica.admin.KeySetGuard;
 import dev.troth.node.replica.admin.MembershipProver;
 import dev.troth.node.replica.admin.MemorySettingPoller;
+import dev.troth.node.replica.admin.RecoveryOverrides;
 import dev.troth.node.replica.admin.RulesActivator;
 import dev.troth.node.replica.admin.SiteRecovery;
 import dev.troth.node.replica.admin.SnapshotCheck;
@@ -146,7 +146,7 @@ public final class Replica implements ReplicaService {
     private final KeySetGuard keySetGuard;
     private final TokenLookup tokenLookup;
     private final MembershipProver membership;
-    private final DiskDeclarations declarations;
+    private final RecoveryOverrides declarations;
     private final SnapshotCheck snapshotCheck;
     private final long initialCertifiedHeight;
     private final List<BlockListener> listeners = new ArrayList<>();
@@ -285,8 +285,8 @@ public final class Replica implements ReplicaService {
                 () -> history.getKeyHistory(config.organizationId()));
         initialCertifiedHeight = Math.max(archive.getHeight(), executor.getLoadedHeight());
         snapshotCheck = new SnapshotCheck(peers, log);
-        declarations = new DiskDeclarations(
-                environment.openDisk(DiskDeclarations.DIRECTORY_NAME),
+        declarations = new RecoveryOverrides(
+                environment.openDisk(RecoveryOverrides.DIRECTORY_NAME),
                 environment.getRandom(),
                 replicaId,
                 log,

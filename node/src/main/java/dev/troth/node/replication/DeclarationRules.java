@@ -19,7 +19,7 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
         if (recovery.isRecovered()) {
             return null;
         }
-        if (recovery.hasKeptOwnDisk()) {
+        if (recovery.hasIntactLog()) {
             return findArchiveRefusal(acceptsDataLoss);
         }
         if (!recovery.isHistoryKnown()) {
@@ -52,7 +52,7 @@ record DeclarationRules(String replicaId, Recovery recovery, LogLoss loss) {
                 lastHeight,
                 recovery.getCertifiedHeight(),
                 recovery.getLatestKeySet(),
-                recovery.hasKeptOwnDisk(),
+                recovery.hasIntactLog(),
                 new Majority(voterCount)
                         .isReachedBy(voterCount - recovery.getSilentVoterIds().size()),
                 recovery.mayLackCommittedEntries()));

@@ -186,7 +186,7 @@ final class GroupMember {
 
     private boolean isCoveredBy(DeclaredDisks disks) {
         return disks == DeclaredDisks.DECLARED_DISKS_ALL
-                || (disks == DeclaredDisks.DECLARED_DISKS_KEPT && recovery.hasKeptOwnDisk());
+                || (disks == DeclaredDisks.DECLARED_DISKS_KEPT && recovery.hasIntactLog());
     }
 
     /** Any thread may call this. */
@@ -239,7 +239,7 @@ final class GroupMember {
     }
 
     private void declareDiskIntact(LongUnaryOperator leaderTermReader, List<String> voterIds) {
-        if (recovery.isRecovered() || recovery.hasKeptOwnDisk() || recovery.hasLogWithCertifiedBlocks()) {
+        if (recovery.isRecovered() || recovery.hasIntactLog() || recovery.hasLogWithCertifiedBlocks()) {
             recovery.declareBound(findDeclaredPosition());
         } else {
             replaceLogWithArchive(Math.toIntExact(leaderTermReader.applyAsLong(certifiedHeight)), voterIds);
@@ -248,7 +248,7 @@ final class GroupMember {
     }
 
     private LogPosition findDeclaredPosition() {
-        return recovery.isRecovered() || recovery.hasKeptOwnDisk()
+        return recovery.isRecovered() || recovery.hasIntactLog()
                 ? recovery.findCommittedPosition()
                 : LogPosition.of(recovery.findLatestState());
     }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term as leader, from the commit of its first entry. It proposes blocks, changes the voters to match the key set,
- * and resigns in favor of a fitter replica. A leader that has resigned never proposes again in its term.
+ * and resigns in favor of a healthier replica. A leader that has resigned never proposes again in its term.
  */
 final class Leadership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
@@ -37,7 +37,7 @@ final class Leadership {
 
     private long lastProposedHeight;
     private long lastProposedEpoch;
-    private @Nullable Resignation resignation;
+    private @Nullable LeadershipTransfer transfer;
     private @Nullable LearnerCatchUp learner;
 
     /** What the best successor had archived {@link #laggingTickCount} ticks ago. */
@@ -45,7 +45,7 @@ final class Leadership {
 
     private int laggingTickCount;
 
-    private record Resignation(ReplicaEndpoint successor, long startNanos) {}
+    private record LeadershipTransfer(ReplicaEndpoint successor, long startNanos) {}
 
     Leadership(Environment environment, RaftNodeImpl node, PeerHealth peers, long committedHeight) {
         this.environment = environment;
@@ -61,11 +61,11 @@ final class Leadership {
     }
 
     boolean hasResigned() {
-        return resignation != null;
+        return transfer != null;
     }
 
     void propose(ByteString block) {
-        if (resignation == null) {
+        if (transfer == null) {
             stepDownIfRefused(node.replicate(new LoggedBlock(++lastProposedHeight, block)));
         }
     }
@@ -75,7 +75,7 @@ final class Leadership {
      * still executing old blocks reports old ones.
      */
     void proposeKeySet(KeySet keySet, KeySet loggedKeySet) {
-        if (resignation == null && keySet.getEpoch() > Math.max(lastProposedEpoch, loggedKeySet.getEpoch())) {
+        if (transfer == null && keySet.getEpoch() > Math.max(lastProposedEpoch, loggedKeySet.getEpoch())) {
             lastProposedEpoch = keySet.getEpoch();
             stepDownIfRefused(node.replicate(keySet));
         }
@@ -95,7 +95,8 @@ final class Leadership {
         if (!memberIds.contains(ReplicaEndpoint.toId(state.localEndpoint()))) {
             findSuccessor(keySet)
                     .or(() -> peers.findSuccessor(listEligibleIds(keySet)))
-                    .ifPresent(id -> startResignation(id, "it is not a member of key epoch " + keySet.getEpoch()));
+                    .ifPresent(
+                            id -> startLeadershipTransfer(id, "it is not a member of key epoch " + keySet.getEpoch()));
         } else if (!hasLiveLearner) {
             getOtherVoterIds().stream()
                     .filter(id -> !memberIds.contains(id) && isRemovable(id, blocks))
@@ -118,8 +119,8 @@ final class Leadership {
         }
     }
 
-    void resignIfUnfit(KeySet keySet, PeerHealth.Fitness own) {
-        Optional<PeerHealth.Fitness> best = findSuccessor(keySet).map(peers::getFitness);
+    void resignIfUnhealthy(KeySet keySet, PeerHealth.ReplicaHealth own) {
+        Optional<PeerHealth.ReplicaHealth> best = findSuccessor(keySet).map(peers::getReplicaHealth);
         if (best.isPresent() && own.isMuchWorseThan(best.get())) {
             resign(keySet, "its " + own + " is much worse than " + best.get());
         }
@@ -133,7 +134,7 @@ final class Leadership {
         if (certifiedHeight >= lagTargetHeight) {
             laggingTickCount = 0;
             lagTargetHeight = findSuccessor(keySet)
-                    .map(id -> peers.getFitness(id).archivedHeight())
+                    .map(id -> peers.getReplicaHealth(id).archivedHeight())
                     .orElse(0L);
         } else if (++laggingTickCount >= MAX_LAGGING_TICK_COUNT) {
             resign(keySet, "its certified_height=" + certifiedHeight + " stays behind a follower's " + lagTargetHeight);
@@ -142,20 +143,20 @@ final class Leadership {
 
     /** Starts a transfer to the fittest voter in {@code keySet}, if one responds and is fit. */
     void resign(KeySet keySet, String reason) {
-        findSuccessor(keySet).ifPresent(id -> startResignation(id, reason));
+        findSuccessor(keySet).ifPresent(id -> startLeadershipTransfer(id, reason));
     }
 
     /** Triggers the successor's election once the log is committed, or steps down after the transfer timeout. */
-    void advanceResignation(Supplier<Duration> roundTrip) {
-        if (resignation == null) {
+    void advanceLeadershipTransfer(Supplier<Duration> roundTrip) {
+        if (transfer == null) {
             return;
         }
-        if (environment.getMonotonicNanos() - resignation.startNanos()
+        if (environment.getMonotonicNanos() - transfer.startNanos()
                 > TRANSFER_TIMEOUT_NANOS + 3 * roundTrip.get().toNanos()) {
             node.toFollower(term);
         } else if (state.leadershipTransferState() == null
                 && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
-            stepDownIfRefused(node.transferLeadership(resignation.successor()));
+            stepDownIfRefused(node.transferLeadership(transfer.successor()));
         }
     }
 
@@ -167,7 +168,7 @@ final class Leadership {
 
     /** No change toward {@code keySet} may follow a later key set in the log: {@link Recovery} relies on that. */
     private boolean mayChangeVoters(KeySet keySet) {
-        return resignation == null
+        return transfer == null
                 && lastProposedEpoch <= keySet.getEpoch()
                 && state.committedGroupMembers().getLogIndex()
                         == state.effectiveGroupMembers().getLogIndex();
@@ -204,10 +205,10 @@ final class Leadership {
         }
     }
 
-    private void startResignation(String successorId, String reason) {
-        if (resignation == null) {
+    private void startLeadershipTransfer(String successorId, String reason) {
+        if (transfer == null) {
             LOGGER.info("The leader of term {} resigns in favor of {}: {}", term, successorId, reason);
-            resignation = new Resignation(new ReplicaEndpoint(successorId), environment.getMonotonicNanos());
+            transfer = new LeadershipTransfer(new ReplicaEndpoint(successorId), environment.getMonotonicNanos());
         }
     }
 

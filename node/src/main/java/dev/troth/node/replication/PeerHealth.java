@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What the other replicas' recent messages say about their fitness to vote and to lead. */
+/** What the other replicas' recent messages say about their eligibility to vote and to lead. */
 final class PeerHealth {
     private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
     private static final long SLOW_SYNC_MICROS = 50_000;
@@ -24,8 +24,8 @@ final class PeerHealth {
     private static final long MAX_ARCHIVE_LAG = 1024;
 
     /** A replica that lags in executing blocks cannot propose until it has caught up. */
-    record Fitness(long archivedHeight, long syncMicros) {
-        boolean isMuchWorseThan(Fitness other) {
+    record ReplicaHealth(long archivedHeight, long syncMicros) {
+        boolean isMuchWorseThan(ReplicaHealth other) {
             return archivedHeight + MAX_ARCHIVE_LAG < other.archivedHeight
                     || (other.archivedHeight + MAX_ARCHIVE_LAG >= archivedHeight
                             && syncMicros > Math.max(SLOW_SYNC_MICROS, SLOW_SYNC_RATIO * other.syncMicros));
@@ -35,8 +35,8 @@ final class PeerHealth {
     private final Environment environment;
     private final Map<String, Long> responseNanos = new TreeMap<>();
     private final Map<String, Long> linkProgressNanos = new TreeMap<>();
-    private final Map<String, Fitness> fitnesses = new TreeMap<>();
-    private final Set<String> unfitIds = new TreeSet<>();
+    private final Map<String, ReplicaHealth> healthByPeerId = new TreeMap<>();
+    private final Set<String> ineligibleIds = new TreeSet<>();
 
     PeerHealth(Environment environment) {
         this.environment = environment;
@@ -53,11 +53,11 @@ final class PeerHealth {
     void recordMessage(String peerId, RaftEnvelope envelope) {
         if (envelope.hasAppendAccepted() || envelope.hasAppendRejected() || envelope.hasChunkRequest()) {
             recordResponse(peerId);
-            fitnesses.put(peerId, new Fitness(envelope.getArchivedHeight(), envelope.getSyncMicros()));
-            if (envelope.getUnfit()) {
-                unfitIds.add(peerId);
+            healthByPeerId.put(peerId, new ReplicaHealth(envelope.getArchivedHeight(), envelope.getSyncMicros()));
+            if (envelope.getIneligible()) {
+                ineligibleIds.add(peerId);
             } else {
-                unfitIds.remove(peerId);
+                ineligibleIds.remove(peerId);
             }
         }
     }
@@ -89,16 +89,16 @@ final class PeerHealth {
     /** Returns the height that a majority of this replica and {@code otherVoterIds} has archived, by their last reports. */
     long computeMajorityArchivedHeight(Collection<String> otherVoterIds, long ownArchivedHeight) {
         return Majority.findHighestValue(
-                ownArchivedHeight, otherVoterIds, id -> getFitness(id).archivedHeight());
+                ownArchivedHeight, otherVoterIds, id -> getReplicaHealth(id).archivedHeight());
     }
 
     /** Returns false if {@code peerId} reports that it could not propose as a leader. */
     boolean isFit(String peerId) {
-        return !unfitIds.contains(peerId);
+        return !ineligibleIds.contains(peerId);
     }
 
-    Fitness getFitness(String peerId) {
-        return fitnesses.getOrDefault(peerId, new Fitness(0, 0));
+    ReplicaHealth getReplicaHealth(String peerId) {
+        return healthByPeerId.getOrDefault(peerId, new ReplicaHealth(0, 0));
     }
 
     /** Returns the responsive replica among {@code peerIds} that is best suited to lead. */
@@ -106,9 +106,9 @@ final class PeerHealth {
         Collection<String> responsiveIds =
                 peerIds.stream().filter(this::isResponsive).toList();
         return responsiveIds.stream()
-                .filter(id ->
-                        responsiveIds.stream().noneMatch(other -> getFitness(id).isMuchWorseThan(getFitness(other))))
-                .max(Comparator.comparingLong(id -> getFitness(id).archivedHeight()));
+                .filter(id -> responsiveIds.stream()
+                        .noneMatch(other -> getReplicaHealth(id).isMuchWorseThan(getReplicaHealth(other))))
+                .max(Comparator.comparingLong(id -> getReplicaHealth(id).archivedHeight()));
     }
 
     private boolean isRecent(@Nullable Long nanos) {

@@ -236,7 +236,7 @@ final class RaftMessenger implements Transport {
         }
         envelope.setGeneration(gate.getGeneration())
                 .setArchivedHeight(local.blocks().getArchivedHeight())
-                .setUnfit(!local.blocks().getExecutionStatus().fit())
+                .setIneligible(!local.blocks().getExecutionStatus().fit())
                 .setSyncMicros(local.store().getMaxSyncMicros());
         mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
     }

@@ -235,9 +235,9 @@ final class RaftParticipant {
         }
         leadership.proposeKeySet(mesh.getKeySet(), keySet);
         leadership.resignIfLagging(keySet, local.blocks().getExecutionStatus().certifiedHeight());
-        leadership.resignIfUnfit(
+        leadership.resignIfUnhealthy(
                 keySet,
-                new PeerHealth.Fitness(
+                new PeerHealth.ReplicaHealth(
                         local.blocks().getArchivedHeight(), local.store().getMinSyncMicros()));
     }
 
@@ -247,7 +247,7 @@ final class RaftParticipant {
         updateLeadership();
         if (leadership != null) {
             leadership.promoteLearner(getLoggedKeySet());
-            leadership.advanceResignation(this::getVoterRoundTrip);
+            leadership.advanceLeadershipTransfer(this::getVoterRoundTrip);
             updateLeadership();
         }
         local.failures().throwIfFailed();

@@ -134,7 +134,7 @@ final class Recovery {
     }
 
     /** Returns whether this replica started with its log, or has had none to lose. */
-    boolean hasKeptOwnDisk() {
+    boolean hasIntactLog() {
         return firstStartSeen || ownState.getDiskKept();
     }
 

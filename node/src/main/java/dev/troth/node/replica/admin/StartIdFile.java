@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 /** Holds random bytes that identify one start of a replica. A declaration that has them was made on its host, after that start. */
 public final class StartIdFile {
     /** The subdirectory of a replica's data directory. */
-    public static final String DIRECTORY_NAME = DiskDeclarations.DIRECTORY_NAME;
+    public static final String DIRECTORY_NAME = RecoveryOverrides.DIRECTORY_NAME;
 
     public static final String FILE_NAME = "start-id";
 

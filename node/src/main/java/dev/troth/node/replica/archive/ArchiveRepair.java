@@ -5,7 +5,7 @@ import dev.troth.ledger.archive.ArchivedBlocks;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
 import dev.troth.ledger.archive.HeightRange;
-import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.archive.RedundantBlockStore;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.ArchivedBlock;
@@ -196,7 +196,7 @@ public final class ArchiveRepair {
     }
 
     /** Reads copies of damaged blocks on the calling thread, unless its previous ones still wait to be written. */
-    void repairFromSpares(SpareBlocks spares, long maxBytes) {
+    void repairFromSpares(RedundantBlockStore spares, long maxBytes) {
         if (hasQueuedSpares) {
             return;
         }

@@ -1,7 +1,7 @@
 package dev.troth.node.replica.archive;
 
 import dev.troth.ledger.archive.HeightRange;
-import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.archive.RedundantBlockStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
@@ -60,7 +60,7 @@ public final class SpareBlockCopier {
     private final BooleanSupplier isCaughtUp;
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    private SpareBlocks spares;
+    private RedundantBlockStore spares;
     private @Nullable Verification verification;
     private boolean directoryMissing;
     private long tickCount;
@@ -82,7 +82,7 @@ public final class SpareBlockCopier {
             Supplier<List<MemberStatus>> memberStatuses,
             BooleanSupplier isCaughtUp) {
         this.diskOpener = diskOpener;
-        this.spares = new SpareBlocks(diskOpener.get());
+        this.spares = new RedundantBlockStore(diskOpener.get());
         this.certifiedHeight = certifiedHeight;
         this.blockReader = blockReader;
         this.repair = repair;
@@ -101,7 +101,7 @@ public final class SpareBlockCopier {
             Supplier<List<MemberStatus>> memberStatuses,
             BooleanSupplier isCaughtUp) {
         var copier = new SpareBlockCopier(
-                () -> environment.openDisk(SpareBlocks.DIRECTORY_NAME),
+                () -> environment.openDisk(RedundantBlockStore.DIRECTORY_NAME),
                 history::getCertifiedHeight,
                 history::fetchBlock,
                 repair,
@@ -120,7 +120,7 @@ public final class SpareBlockCopier {
     public void onTick() {
         try {
             if (directoryMissing) {
-                spares = new SpareBlocks(diskOpener.get());
+                spares = new RedundantBlockStore(diskOpener.get());
                 directoryMissing = false;
             }
             updateCopies();
@@ -130,7 +130,7 @@ public final class SpareBlockCopier {
             }
             // Reopening now could recreate a data directory that was moved, which halts the replica within a tick.
             directoryMissing = true;
-            LOGGER.warn("Creating a deleted directory again: name={}", SpareBlocks.DIRECTORY_NAME);
+            LOGGER.warn("Creating a deleted directory again: name={}", RedundantBlockStore.DIRECTORY_NAME);
         }
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.archive.RedundantBlockStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.LocalDisk;
 import dev.troth.node.replication.LogStatus;
@@ -50,7 +50,7 @@ class SpareBlockCopierTest {
 
     @BeforeEach
     void startCopier(@TempDir Path dataDirectory) {
-        spareDirectory = dataDirectory.resolve(SpareBlocks.DIRECTORY_NAME);
+        spareDirectory = dataDirectory.resolve(RedundantBlockStore.DIRECTORY_NAME);
         archive = BlockArchive.open(new LocalDisk(dataDirectory.resolve(BlockArchive.DIRECTORY_NAME)));
         restartCopier();
     }
@@ -87,7 +87,7 @@ class SpareBlockCopierTest {
         assertThat(spareDirectory).doesNotExist();
         copier.onTick();
 
-        var spares = new SpareBlocks(new LocalDisk(spareDirectory));
+        var spares = new RedundantBlockStore(new LocalDisk(spareDirectory));
         assertThat(spares.readBlocks(_ -> true, Long.MAX_VALUE).values())
                 .containsExactly(createBlock(2), createBlock(3));
     }
@@ -117,7 +117,7 @@ class SpareBlockCopierTest {
         restartCopier();
         copier.onTick();
 
-        assertThat(new SpareBlocks(openDisk())
+        assertThat(new RedundantBlockStore(openDisk())
                         .readBlocks(height -> height == 2 || height == 20_000, Long.MAX_VALUE)
                         .values())
                 .containsExactly(createBlock(2), createBlock(20_000));
@@ -258,7 +258,9 @@ class SpareBlockCopierTest {
     }
 
     private Set<Long> listCopiedHeights() {
-        return new SpareBlocks(openDisk()).readBlocks(_ -> true, Long.MAX_VALUE).keySet();
+        return new RedundantBlockStore(openDisk())
+                .readBlocks(_ -> true, Long.MAX_VALUE)
+                .keySet();
     }
 
     private ReplicatedLog createLog() {

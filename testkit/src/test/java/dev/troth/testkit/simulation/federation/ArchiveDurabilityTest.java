@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.archive.RedundantBlockStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.proto.ArchivedBlock;
@@ -152,7 +152,8 @@ class ArchiveDurabilityTest extends TwoOrganizationScenario {
                 .filter(replica -> !replica.equals(leader) && !replica.equals(follower))
                 .findFirst()
                 .orElseThrow();
-        assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
+        assertThat(storage.openDisk(RedundantBlockStore.DIRECTORY_NAME).listFiles())
+                .isEmpty();
         Runnable restartLagging = lagging.beginOutage(SimulatedMachine::crash);
         long position;
         try (DiskFile file = openDisk().open(SEGMENT_NAME)) {
@@ -174,7 +175,8 @@ class ArchiveDurabilityTest extends TwoOrganizationScenario {
 
         assertStoredOnDevice(height);
         simulation.runFor(ofSeconds(5));
-        assertThat(storage.openDisk(SpareBlocks.DIRECTORY_NAME).listFiles()).isEmpty();
+        assertThat(storage.openDisk(RedundantBlockStore.DIRECTORY_NAME).listFiles())
+                .isEmpty();
     }
 
     @Test

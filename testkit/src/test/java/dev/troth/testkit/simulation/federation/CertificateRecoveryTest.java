@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.BlockArchive;
-import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.archive.RedundantBlockStore;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.protocol.ApiException;
@@ -44,7 +44,7 @@ class CertificateRecoveryTest extends ArchiveDamageScenario {
 
         restartWithoutThirdReplica(() -> {
             // The lagging replica has not archived these blocks, so they have spare copies, which would repair them.
-            DiskFaults.deleteFiles(storage, SpareBlocks.DIRECTORY_NAME);
+            DiskFaults.deleteFiles(storage, RedundantBlockStore.DIRECTORY_NAME);
             if (damagesWholeTail) {
                 truncateArchive(storage, position);
             } else {

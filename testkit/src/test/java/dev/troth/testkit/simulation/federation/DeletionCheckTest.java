@@ -9,7 +9,7 @@ import com.google.common.reflect.Reflection;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.archive.CorruptBlockException;
-import dev.troth.ledger.archive.SpareBlocks;
+import dev.troth.ledger.archive.RedundantBlockStore;
 import dev.troth.ledger.disk.Disk;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.node.group.GroupChannel;
@@ -118,12 +118,12 @@ class DeletionCheckTest extends ArchiveDamageScenario {
 
     private void assertNoViolation() {
         assertThat(violations).isEmpty();
-        assertThat(checkedDirectoryNames).contains(LOG_DIRECTORY_NAME, SpareBlocks.DIRECTORY_NAME);
+        assertThat(checkedDirectoryNames).contains(LOG_DIRECTORY_NAME, RedundantBlockStore.DIRECTORY_NAME);
     }
 
     private void checkRemoval(SimulatedReplica replica, String directoryName, String fileName) {
         boolean isLog = directoryName.equals(LOG_DIRECTORY_NAME);
-        if (!fileName.endsWith(".log") || !(isLog || directoryName.equals(SpareBlocks.DIRECTORY_NAME))) {
+        if (!fileName.endsWith(".log") || !(isLog || directoryName.equals(RedundantBlockStore.DIRECTORY_NAME))) {
             return;
         }
         Predicate<Long> isRemoved = readCopies(replica, directoryName, fileName::equals);
@@ -131,7 +131,7 @@ class DeletionCheckTest extends ArchiveDamageScenario {
         Map<Long, IntSummaryStatistics> copyCounts = new TreeMap<>();
         for (SimulatedReplica member : participant.getReplicas()) {
             Predicate<String> isKept = name -> !(member.equals(replica) && name.equals(fileName));
-            Predicate<Long> hasSecondCopy = readCopies(member, SpareBlocks.DIRECTORY_NAME, isKept)
+            Predicate<Long> hasSecondCopy = readCopies(member, RedundantBlockStore.DIRECTORY_NAME, isKept)
                     .or(readCopies(member, LOG_DIRECTORY_NAME, isKept));
             try (var archive = BlockArchive.openReadOnly(openDisk(member, BlockArchive.DIRECTORY_NAME))) {
                 for (long height : heights) {
@@ -159,13 +159,13 @@ class DeletionCheckTest extends ArchiveDamageScenario {
                 .filter(name -> name.endsWith(".log"))
                 .filter(nameFilter)
                 .toList();
-        if (directoryName.equals(SpareBlocks.DIRECTORY_NAME)) {
+        if (directoryName.equals(RedundantBlockStore.DIRECTORY_NAME)) {
             Disk selected = Reflection.newProxy(
                     Disk.class,
                     (_, method, arguments) ->
                             method.getName().equals("listFiles") ? names : method.invoke(disk, arguments));
             Map<Long, ArchivedBlock> copies =
-                    new SpareBlocks(selected).readBlocks(inputsByHeight::containsKey, Long.MAX_VALUE);
+                    new RedundantBlockStore(selected).readBlocks(inputsByHeight::containsKey, Long.MAX_VALUE);
             return copies::containsKey;
         }
         var content = new StringBuilder();

@@ -412,7 +412,7 @@ class StateTransferTest extends ArchiveDamageScenario {
 
     @Test
     void readsNoWrongHistoryRowOfItsOnlySource() {
-        EncodedRow row = Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
+        EncodedRow row = Table.ARCHIVED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
         writeRow(sources.getFirst(), row);
         receiver.setInstallationListener(sources.getLast()::decommission);
         installWithoutHistory();
@@ -487,7 +487,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     @Tag("known-issue")
     void haltsIfTheHistoryDoesNotHaveTheCertifiedDigest() {
         sources.forEach(source ->
-                writeRow(source, Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented")));
+                writeRow(source, Table.ARCHIVED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented")));
 
         restartWithEmptyDisk();
 
@@ -502,7 +502,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     void copiesFromTheOtherSourceIfTheFirstCopyIsWrong(int rowIndex) {
         byte[] name = Table.PLEDGE_NAME.getKey("invented");
         EncodedRow row = List.of(
-                        Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented"),
+                        Table.ARCHIVED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented"),
                         new EncodedRow(new byte[] {0x62}, new byte[1]),
                         Packs.toRow(Packs.prependKey(name, new byte[0])))
                 .get(rowIndex);
@@ -527,7 +527,7 @@ class StateTransferTest extends ArchiveDamageScenario {
     /** In a group of five, the other sources would outvote the one that sends the copy. */
     @Test
     void readsNoRowOfTheUnverifiedCopy() {
-        EncodedRow round = Table.RETIRED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
+        EncodedRow round = Table.ARCHIVED_ROUND.encodeRow(RoundRow.getDefaultInstance(), "org-2:invented");
         EncodedRow chunk = new EncodedRow(new byte[] {0x62}, new byte[1]);
         sources.forEach(source -> List.of(round, chunk).forEach(row -> writeRow(source, row)));
         installWithoutHistory();

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Names the rounds that have the capacity which a claim lacks. It serves one {@link GrantPass}, and indexes on demand. */
-final class GrantRivals {
+final class ConflictingClaims {
     private static final class WindowRounds extends WindowMap.Node<WindowRounds> {
         final Set<RoundPledges> rounds = new LinkedHashSet<>();
 
@@ -24,7 +24,7 @@ final class GrantRivals {
     private @Nullable WindowMap<WindowRounds> intending;
     private @Nullable WindowMap<WindowRounds> holding;
 
-    GrantRivals(ResourceActor resource, boolean honoursIntents) {
+    ConflictingClaims(ResourceActor resource, boolean honoursIntents) {
         this.honoursIntents = honoursIntents;
         this.resource = resource;
     }

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Second copies of some archived blocks, in segment files that start at any height. Not thread-safe. */
-public final class SpareBlocks {
+public final class RedundantBlockStore {
     /** The subdirectory of a replica's data directory. */
     public static final String DIRECTORY_NAME = "spare-blocks";
 
@@ -30,7 +30,7 @@ public final class SpareBlocks {
 
     private long lastHeight;
 
-    public SpareBlocks(Disk disk) {
+    public RedundantBlockStore(Disk disk) {
         this.disk = disk;
         for (String name : disk.listFiles()) {
             Segment segment = Segment.fromLogName(name, BLOCKS_PER_SEGMENT);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The decision that a round's current pledges give if every claim is granted and every owner is fresh. It is a cache of
  * {@link ClosingEvaluation}, so neither the log nor a block's work depends on whether a replica has it.
  */
-public final class Forecast {
+public final class PrecomputedSelection {
     private record AllFresh(long getTimeMillis) implements Freshness {
         @Override
         public String getHomeId() {
@@ -37,14 +37,14 @@ public final class Forecast {
     /** By claim: its active pledges. All limits from there up give the same selection. */
     private final long[] totalsKw;
 
-    private Forecast(RoundDecided decision, long stepCount, long[] totalsKw) {
+    private PrecomputedSelection(RoundDecided decision, long stepCount, long[] totalsKw) {
         this.decision = decision;
         this.stepCount = stepCount;
         this.totalsKw = totalsKw;
     }
 
     /** Runs the rules on a copy of the round's state. Returns null if they would not decide at the deadline. */
-    public static @Nullable Forecast compute(ClosingRound round) {
+    public static @Nullable PrecomputedSelection compute(ClosingRound round) {
         long deadlineMillis = round.getDeadlineMillis();
         long[] stepCount = {0};
         HomeContext home = new HomeContext(
@@ -62,10 +62,10 @@ public final class Forecast {
                 round.evaluateWith(state.createGrantedCopy(), () -> ClosingEvaluation.decideNextEvent(round, home));
         return event == null || !event.hasDecided()
                 ? null
-                : new Forecast(event.getDecided(), stepCount[0], sumClaims(round));
+                : new PrecomputedSelection(event.getDecided(), stepCount[0], sumClaims(round));
     }
 
-    /** Returns whether the round's state and its owners are now as a forecast assumes. */
+    /** Returns whether the round's state and its owners are now as a precomputed selection assumes. */
     public static boolean isApplicable(ClosingRound round, HomeContext home) {
         return isUnhindered(round, home) && round.getClosingState().getClaims().isGranted(sumClaims(round));
     }
@@ -75,7 +75,7 @@ public final class Forecast {
         return decision;
     }
 
-    /** Returns what {@link ClosingEvaluation} would, or null if this forecast's assumptions do not hold. Requires a closing round. */
+    /** Returns what {@link ClosingEvaluation} would, or null if this selection's assumptions do not hold. Requires a closing round. */
     public @Nullable RoundEvent findEvent(ClosingRound round, HomeContext home) {
         Claims claims = round.getClosingState().getClaims();
         boolean finalizes = decision.getSummary().getStatus() == ROUND_STATUS_FINALIZED;

@@ -21,7 +21,7 @@ import java.util.Arrays;
  * @param nameHash the {@link String#hashCode} of the pledge's name
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and the array never changes.
-public record PlainPledgeMessage(
+public record FastPathPledgeMessage(
         String sender,
         long sequence,
         String roundId,

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * A follower's idle connections, one for each peer. Once elected, or as the leader's proxy, it uses them without a TCP or TLS handshake.
  * Thread-safe.
  */
-final class SpareConnections {
+final class IdleConnectionPool {
     private final Network network;
     private final Map<String, Spare> sparesByOrganization = new HashMap<>();
 
-    SpareConnections(Network network) {
+    IdleConnectionPool(Network network) {
         this.network = network;
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A probe on the channel itself queues behind its uploads. If that probe is late, every replica is probed on a new
  * connection, so that the suspect and its alternatives are compared under equal conditions. Polls run one at a time.
  */
-final class SilenceCheck implements AutoCloseable {
+final class LivenessProbe implements AutoCloseable {
     /** Covers the TCP handshake, the TLS handshake and a request at a round-trip time of 1 s. */
     static final Duration NEW_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
 
@@ -33,7 +33,7 @@ final class SilenceCheck implements AutoCloseable {
     private @Nullable ReplicaChannel replacement;
 
     /** @param backoffFactor multiplies the timeouts after which the calls of {@code suspect} are cancelled */
-    SilenceCheck(
+    LivenessProbe(
             List<ReplicaChannel> channels,
             ReplicaChannel suspect,
             String token,

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SpareBlocksTest {
+class RedundantBlockStoreTest {
     private final TestOrganization organization = new TestOrganization("a", 3);
     private final List<ArchivedBlock> blocks = IntStream.rangeClosed(1, 9)
             .mapToObj(height -> organization.send("b", "round-" + height))
@@ -22,11 +22,11 @@ class SpareBlocksTest {
 
     @Test
     void continuesAfterARestartFromWhatIsKnownToBeSynced() {
-        SpareBlocks spares = new SpareBlocks(new LocalDisk(directory));
+        RedundantBlockStore spares = new RedundantBlockStore(new LocalDisk(directory));
         spares.appendAll(3, blocks.subList(2, 4));
         spares.appendAll(5, blocks.subList(4, 6));
 
-        spares = new SpareBlocks(new LocalDisk(directory));
+        spares = new RedundantBlockStore(new LocalDisk(directory));
         assertThat(spares.getLastHeight()).isEqualTo(4);
         spares.appendAll(5, blocks.subList(4, 9));
 
@@ -37,7 +37,7 @@ class SpareBlocksTest {
 
     @Test
     void discardsAFileOnlyWithItsLastBlock() {
-        SpareBlocks spares = new SpareBlocks(new LocalDisk(directory));
+        RedundantBlockStore spares = new RedundantBlockStore(new LocalDisk(directory));
         spares.appendAll(1, blocks.subList(0, 2));
         spares.appendAll(5, blocks.subList(4, 7));
 

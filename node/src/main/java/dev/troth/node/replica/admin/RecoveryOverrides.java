@@ -35,10 +35,10 @@ import org.slf4j.LoggerFactory;
  * Applies an operator's declarations, and logs them for auditors. One can take effect long before there is a leader, so it is
  * stored first, and submitted until a certified block records it.
  */
-public final class DiskDeclarations {
+public final class RecoveryOverrides {
     public static final String DIRECTORY_NAME = "declarations";
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(DiskDeclarations.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryOverrides.class);
 
     private final String replicaId;
     private final ByteString startId;
@@ -54,7 +54,7 @@ public final class DiskDeclarations {
     // Confined to the executor.
     private final Map<CommandBatch, CompletableFuture<Void>> submissions = new HashMap<>();
 
-    public DiskDeclarations(
+    public RecoveryOverrides(
             Disk disk,
             RandomGenerator random,
             String replicaId,

@@ -4,13 +4,13 @@ package dev.troth.node.peer;
  * A second relay's attempt to deliver a slice before the active one, which is receiving bytes but is overdue. A relay can
  * invent bytes, so only a verified slice decides. Both relays may share one narrow link, so the window starts small.
  */
-final class RelayTrial {
+final class HedgedRelayRequest {
     private static final long INITIAL_WINDOW_BYTES = 16 << 10;
 
     private final Subscription candidate;
     private long remainingMillis;
 
-    RelayTrial(Subscription candidate, long durationMillis) {
+    HedgedRelayRequest(Subscription candidate, long durationMillis) {
         this.candidate = candidate;
         this.remainingMillis = durationMillis;
     }

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * Asks every replica of some peers what they have received from this organization, until each peer's report meets the goal, or
  * the attempts are used up. Runs on the sending executor.
  */
-final class PeerSurvey {
+final class PeerStateQuery {
     private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(500);
     private static final long MAX_PENDING_BYTES = 1 << 20;
 
@@ -51,7 +51,7 @@ final class PeerSurvey {
     private final SortedMap<String, ReceptionReport> reports = new TreeMap<>();
     private final CompletableFuture<SortedMap<String, ReceptionReport>> result = new CompletableFuture<>();
 
-    PeerSurvey(PeerContext context, SerialExecutor executor, List<String> peerIds, Goal goal, long keyEpoch) {
+    PeerStateQuery(PeerContext context, SerialExecutor executor, List<String> peerIds, Goal goal, long keyEpoch) {
         this.goal = goal;
         this.keyEpoch = keyEpoch;
         this.context = context;
