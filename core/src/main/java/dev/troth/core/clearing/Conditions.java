@@ -4,6 +4,7 @@ import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class Conditions {
 
     /** Returns the least that {@code round} could call a pledge for. A condition that names it requires this much. */
     public static long getDefaultRequiredKw(RoundTerms round, PledgeTerms pledge) {
+        if (Mutation.REQUIRED_AMOUNT_IGNORED.isActive()) {
+            return 1;
+        }
         return round.getCapKw() == 0 || pledge.getMinKw() == 0 ? pledge.getKw() : pledge.getMinKw();
     }
 

@@ -4,6 +4,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.Mutation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -174,7 +175,10 @@ final class MeritOrder {
         // The limits leave room for a price and an index in one long, which sorts without objects.
         return members.stream()
                 .filter(graph::addsToTotal)
-                .mapToLong(index -> -(graph.getPricePerMwh(index) * Limits.MAX_PLEDGES_PER_ROUND + index))
+                .mapToLong(index -> -((Mutation.REVERSED_MERIT_ORDER.isActive() ? -1 : 1)
+                                * graph.getPricePerMwh(index)
+                                * Limits.MAX_PLEDGES_PER_ROUND
+                        + index))
                 .sorted()
                 .mapToInt(key -> Math.floorMod(-key, Limits.MAX_PLEDGES_PER_ROUND))
                 .toArray();

@@ -1,5 +1,6 @@
 package dev.troth.core.clearing;
 
+import dev.troth.protocol.Mutation;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -91,7 +92,7 @@ public final class PackingSearch {
                 Branch branch = branches.pop();
                 state.popSavepoint();
                 position = branch.position();
-                isConsistent = state.dropPledge(branch.index());
+                isConsistent = !Mutation.GREEDY_SELECTION.isActive() && state.dropPledge(branch.index());
                 if (!isConsistent && learnsOrder) {
                     conflicts.addFirst(branch.index());
                     failureCount++;

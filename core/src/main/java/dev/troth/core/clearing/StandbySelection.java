@@ -3,6 +3,7 @@ package dev.troth.core.clearing;
 import dev.troth.core.clearing.FitSearch.Result;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.Mutation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -72,7 +73,10 @@ public final class StandbySelection {
             return new TreeMap<>();
         }
         var retaining = new CallSearch(new BitSet(0));
-        long[] restoringKw = findRestoringCall(retaining);
+        long[] restoringKw =
+                Mutation.RESTORED_EFFECTS_RELEASED.isActive() && uncalled.getTotalKw() < terms.getTargetKw()
+                        ? null
+                        : findRestoringCall(retaining);
         if (restoringKw != null || uncalled.getTotalKw() >= terms.getTargetKw()) {
             return toCall(restoringKw);
         }
@@ -91,7 +95,7 @@ public final class StandbySelection {
             return call;
         }
         long[] displacingKw = new CallSearch(displaceable).findLargestFit(reachedKw);
-        if (displacingKw == null) {
+        if (displacingKw == null || (Mutation.CALL_DISPLACES_NO_EFFECT.isActive() && !displaceable.isEmpty())) {
             return call;
         }
         displaceEffects(displaceable, displacingKw);
@@ -291,7 +295,8 @@ public final class StandbySelection {
                 minKw[index] = graph.getMinKw(index);
                 maxKw[index] = minKw[index] <= freeKw ? graph.getPledgedKw(index) : 0;
             }
-            FixedPoint restored = solveAtTotal(retainedKw, lowestKw);
+            FixedPoint restored =
+                    Mutation.RESTORED_EFFECTS_RELEASED.isActive() ? uncalled : solveAtTotal(retainedKw, lowestKw);
             BitSet failing =
                     PledgeSets.filter(expected, index -> graph.addsToTotal(index) && uncalled.getCalledKw(index) == 0);
             BitSet fixed =
@@ -315,7 +320,9 @@ public final class StandbySelection {
                     order,
                     fixed,
                     lowestKw,
-                    Math.min(highestKw, possibleKw + freeKw),
+                    Mutation.RESTORED_EFFECTS_RELEASED.isActive()
+                            ? highestKw
+                            : Math.min(highestKw, possibleKw + freeKw),
                     List.of(),
                     this::isPermitted);
         }

@@ -4,6 +4,7 @@ import dev.troth.core.actor.Holders;
 import dev.troth.proto.ClaimRow;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantRequest;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,11 +80,14 @@ final class Claim {
 
     /** Ignores a report that crossed a later request, because that request may have lowered the grant. */
     void applyReport(GrantReport report) {
-        if (report.getSequence() != sequence) {
+        if (report.getSequence() != sequence && !Mutation.CROSSED_REPORT_COUNTED.isActive()) {
+            if (Mutation.OLD_ESTIMATE_COUNTED.isActive() && !report.getEarly()) {
+                expectedKw = report.getExpectedKw();
+            }
             return;
         }
         grantedKw = report.getGrantedKw();
-        keepKw = report.getKeepKw();
+        keepKw = Mutation.RECALL_IGNORED.isActive() ? grantedKw : report.getKeepKw();
         unanswered = false;
         waiting = report.getWaiting();
         repeatDue = report.getRecallOverdue() || (report.getEarly() && report.getExpectedKw() < requestedKw);

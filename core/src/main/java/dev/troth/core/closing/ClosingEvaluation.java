@@ -12,6 +12,7 @@ import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.ReadinessChanged;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundParked;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -59,7 +60,10 @@ public final class ClosingEvaluation {
         }
         Selections selections = round.getClosingState().getSelections();
         if (!selections
-                .select(Claim::getAttainableKw, selections.getActive(), home)
+                .select(
+                        Mutation.ABORT_ON_EXPECTED.isActive() ? Claim::getExpectedKw : Claim::getAttainableKw,
+                        selections.getActive(),
+                        home)
                 .meetsTarget()) {
             return GrantOutcomes.abortRound(round, ABORT_REASON_TARGET_NOT_MET, home);
         }
@@ -93,7 +97,8 @@ public final class ClosingEvaluation {
         }
         Selector.Result granted = selections.select(Claim::getGrantedKw, responsive, home);
         boolean wasReady = state.getReadyMillis() != ClosingState.NOT_READY;
-        boolean isReady = granted.meetsTarget() && (state.isGraceElapsed() || hasAllAnswers());
+        boolean isReady = granted.meetsTarget()
+                && ((state.isGraceElapsed() && !Mutation.WAIT_AFTER_GRACE.isActive()) || hasAllAnswers());
         RoundEvent decision = isReady ? tryFinalize(state.getReadyMillisOr(home.nowMillis())) : null;
         if (decision != null) {
             return decision.toBuilder();
@@ -113,7 +118,12 @@ public final class ClosingEvaluation {
         boolean awaitsOverdueOwners = !state.isParked() && !state.isGraceElapsed();
         return home.nowMillis() < ClosingTimes.getLimitMillis(round)
                 && selections
-                        .select(Claim::getExpectedKw, selections.getActive(), home)
+                        .select(
+                                Claim::getExpectedKw,
+                                Mutation.PARKED_ROUND_TESTS_ONCE.isActive() && state.isParked()
+                                        ? responsive
+                                        : selections.getActive(),
+                                home)
                         .meetsTarget()
                 && (awaitsOverdueOwners
                         || selections

@@ -3,6 +3,7 @@ package dev.troth.core.closing;
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.PeerFreshness;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 
 /** The block times at which the rules for a closing round change. */
@@ -70,7 +71,9 @@ final class ClosingTimes {
     static long getGraceEndMillis(ClosingRound round, HomeContext home) {
         ClosingState state = round.getClosingState();
         long startMillis = state.getAttemptStartMillis();
-        long outageMillis = Math.max(0, home.skippedMillis() - state.getSkippedMillis());
+        long outageMillis = Mutation.OUTAGE_COUNTS_AS_GRACE.isActive()
+                ? 0
+                : Math.max(0, home.skippedMillis() - state.getSkippedMillis());
         return Math.min(
                 subtractCutoffMargin(round.getDeliveryLimitMillis(), startMillis),
                 startMillis + outageMillis + round.getTerms().getGraceMillis());

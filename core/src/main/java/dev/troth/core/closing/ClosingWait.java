@@ -4,6 +4,7 @@ import static dev.troth.core.probe.ProbeRefresher.NOT_AWAITED;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,7 +22,9 @@ public final class ClosingWait {
         BitSet awaited = PledgeSets.filter(
                 round.getPledges().getOwners(), owner -> probes.isOverdue(round.getOrganizationId(owner)));
         if (state.isParked()) {
-            return new Wait(ClosingTimes.getExpiryMillis(round), awaited);
+            return new Wait(
+                    ClosingTimes.getExpiryMillis(round),
+                    Mutation.PARKED_ROUND_NOT_WOKEN.isActive() ? new BitSet(0) : awaited);
         }
         long intervalStartMillis = home.nowMillis() - home.nowMillis() % PROBE_INTERVAL_MILLIS;
         long untilMillis = Math.min(intervalStartMillis + PROBE_INTERVAL_MILLIS, ClosingTimes.getLimitMillis(round));
@@ -53,7 +56,8 @@ public final class ClosingWait {
                 continue;
             }
             boolean isStale = needsFreshness && !probes.isFresh(ownerId, state.subtractBacklog(stepMillis));
-            probes.requestProbeSince(ownerId, isStale ? Math.max(probeMillis, stepMillis) : probeMillis);
+            long sinceMillis = isStale ? Math.max(probeMillis, stepMillis) : probeMillis;
+            probes.requestProbeSince(ownerId, Mutation.NO_PROBE_WHEN_CLOSING.isActive() ? 1 : sinceMillis);
             if (isStale && awaitsAnswers && !awaited.get(owner)) {
                 awaited.set(owner);
                 untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));

@@ -18,6 +18,7 @@ import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -50,12 +51,13 @@ public final class GrantOutcomes {
 
     /** The cap rule runs on {@code selected}, and keeps the target on the {@code fresh} pledges. */
     static RoundEvent finalizeRound(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
-        CappedSelection capped = home.blockRules().has(Feature.MERIT_ORDER_SEARCH)
-                ? round.getClosingState()
-                        .getSelections()
-                        .createMeritSelector(Claim::getGrantedKw)
-                        .applyCap(selected, fresh, home.searchSteps())
-                : CappedSelection.applyCap(round, selected, fresh, home);
+        CappedSelection capped =
+                home.blockRules().has(Feature.MERIT_ORDER_SEARCH) && !Mutation.CAP_RULE_OF_VERSION_4.isActive()
+                        ? round.getClosingState()
+                                .getSelections()
+                                .createMeritSelector(Claim::getGrantedKw)
+                                .applyCap(selected, fresh, home.searchSteps())
+                        : CappedSelection.applyCap(round, selected, fresh, home);
         ToLongFunction<Claim> limitKw =
                 home.blockRules().has(Feature.ADVISORY_INTENTS) ? Claim::getAttainableKw : Claim::getExpectedKw;
         return new GrantOutcomes(round, capped.selected().members(), limitKw).buildFinalization(capped, fresh, home);

@@ -5,6 +5,7 @@ import dev.troth.core.clearing.PackingSearch;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.proto.RoundTerms;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -100,7 +101,12 @@ record MeritSelector(
         }
         searchSteps.accept(stepCount);
         return new Miss(
-                selector.packBeside(active, limitKwByClaim, largest), terms.getTargetKw() - missedKw + 1, 0, false);
+                Mutation.ABORT_OMITS_TAKEN_CAPACITY.isActive()
+                        ? largest
+                        : selector.packBeside(active, limitKwByClaim, largest),
+                terms.getTargetKw() - missedKw + 1,
+                0,
+                false);
     }
 
     private MeritSelection createMeritSelection(Selector.Result packed, BitSet carrying) {

@@ -5,6 +5,7 @@ import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.protocol.Mutation;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,7 +68,10 @@ final class Selections {
     Selector.Result select(ToLongFunction<Claim> limitKw, BitSet carrying, HomeContext home) {
         long[] limitsKw = listLimits(limitKw);
         Selector.Result result = results.computeIfAbsent(
-                new Input(LongBuffer.wrap(limitsKw), PledgeSets.intersect(carrying, active), home.blockRules()),
+                new Input(
+                        LongBuffer.wrap(limitsKw),
+                        PledgeSets.intersect(carrying, active),
+                        Mutation.SELECTION_CACHED_ACROSS_ACTIVATION.isActive() ? round.getRules() : home.blockRules()),
                 input -> input.blockRules().has(Feature.MERIT_ORDER_SEARCH)
                         ? createMeritSelector(limitKw).selectWithinMaximum(input.carrying())
                         : selectWithinMaximum(limitsKw, input.carrying(), input.blockRules()));

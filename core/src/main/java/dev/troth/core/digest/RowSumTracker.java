@@ -2,6 +2,7 @@ package dev.troth.core.digest;
 
 import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.StateReader;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -56,7 +57,9 @@ final class RowSumTracker {
             sum.replaceEntries(removed, added);
             written.addRow(row.key(), added);
         }
-        recent.addFirst(written);
+        if (!Mutation.DIGEST_OF_STALE_ROW.isActive()) {
+            recent.addFirst(written);
+        }
     }
 
     /** Fills {@link #removed} with the entries of the row before this checkpoint. */

@@ -17,6 +17,7 @@ import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.PledgeAbandoned;
 import dev.troth.proto.PledgeNumbers;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 
 /** Decides the events of a round whose home this organization, or another member of its audience, has retired. */
@@ -113,6 +114,9 @@ final class Abandonment {
 
     /** The home may have accepted a pledge that is pending here. */
     private static long getCommittableKw(OwnPledge pledge) {
+        if (Mutation.ABANDONED_HOLD_RELEASED.isActive()) {
+            return 0;
+        }
         return !pledge.isShared() || pledge.isLocked() ? pledge.getHeldKw() : 0;
     }
 

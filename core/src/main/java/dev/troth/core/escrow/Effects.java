@@ -18,6 +18,7 @@ import dev.troth.proto.EffectResponded;
 import dev.troth.proto.NoticeIssued;
 import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -143,7 +144,9 @@ final class Effects {
                 round.getRetainedConditionInputs(),
                 OwnPledge::isDeclined);
         for (OwnPledge pledge : accepted) {
-            if (lost.indexes().get(pledge.getIndex()) && pledge.isEffectIssued()) {
+            if (lost.indexes().get(pledge.getIndex())
+                    && pledge.isEffectIssued()
+                    && !Mutation.OWN_DEPENDENTS_NOT_NOTIFIED.isActive()) {
                 addEvent(pledge, new PledgeEvent.ConditionInvalidated());
                 addNotice(pledge, NOTICE_REASON_CONDITION_LOST, Math.min(remainingKw, lost.maxRemainingKw()));
             }
@@ -181,7 +184,9 @@ final class Effects {
 
     private void addDueEffect(OwnPledge pledge, long kw, BlockContext block) {
         Window window = round.getWindow();
-        if (block.timeMillis() >= window.getEndMillis() && block.rules().has(Feature.EFFECT_NOTICES)) {
+        if (block.timeMillis() >= window.getEndMillis()
+                && block.rules().has(Feature.EFFECT_NOTICES)
+                && !Mutation.EFFECT_AFTER_WINDOW.isActive()) {
             addEvent(
                     pledge,
                     new PledgeEvent.Responded(EffectResponded.newBuilder()
@@ -234,7 +239,7 @@ final class Effects {
     }
 
     private boolean missesTarget(long kw) {
-        return kw < round.getTerms().getTargetKw();
+        return kw < round.getTerms().getTargetKw() && !Mutation.LOST_TARGET_NOT_NOTIFIED.isActive();
     }
 
     private void addCancellation(OwnPledge pledge, NoticeReason reason, long committedKw) {

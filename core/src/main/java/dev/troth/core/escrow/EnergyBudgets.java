@@ -5,6 +5,7 @@ import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,6 +67,9 @@ final class EnergyBudgets {
 
     /** The amounts are those of {@link UsageTree#add}. */
     void add(Window window, long reservedKw, long precommittedKw, long lockedKw) {
+        if (Mutation.UNCOUNTED_RESERVED_ENERGY.isActive()) {
+            reservedKw = 0;
+        }
         int first = findFirst(window);
         int last = findLast(window);
         if (first <= last) {
@@ -208,7 +212,11 @@ final class EnergyBudgets {
         long overlapMillis = getOverlapMillis(index, window);
         long reserved = subtractEnergy(index, UsageLevel.RESERVED, reservedKw, overlapMillis);
         long precommitted = subtractEnergy(index, UsageLevel.PRECOMMITTED, reservedKw + precommittedKw, overlapMillis);
-        long locked = subtractEnergy(index, UsageLevel.LOCKED, reservedKw + lockedKw, overlapMillis);
+        long locked = subtractEnergy(
+                index,
+                UsageLevel.LOCKED,
+                Mutation.UNCOUNTED_LOCKED_ENERGY.isActive() ? reservedKw : reservedKw + lockedKw,
+                overlapMillis);
         quotients.add(index, index + 1L, reserved, precommitted - reserved, locked - reserved);
     }
 

@@ -7,6 +7,7 @@ import dev.troth.proto.GrantRequest;
 import dev.troth.proto.GrantRequested;
 import dev.troth.proto.GrantRow;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,15 @@ final class Grant {
 
     /** The grant stays, because an outcome that commits a sibling of the declined pledge may be in flight. */
     void addDecline(long kw) {
+        if (Mutation.DECLINED_GRANT_RELEASED.isActive()) {
+            return;
+        }
+        if (Mutation.DECLINE_LOWERS_GRANT.isActive() && report != null) {
+            report = report.toBuilder()
+                    .setGrantedKw(Math.max(0, getGrantedKw() - kw))
+                    .build();
+            return;
+        }
         declinedKw = Math.min(declinedKw + kw, getHeldKw());
     }
 

@@ -5,6 +5,7 @@ import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -287,7 +288,10 @@ final class GrantPass {
                     entered.add(demand);
                     capacity.add(demand.window(), 0, 0, demand.kw());
                 }
-                claim.grantedKw = claim.normalizeKw(Math.min(claim.shareKw, getFreeKw(claim)));
+                claim.grantedKw = claim.normalizeKw(
+                        Mutation.GRANT_IGNORES_RIVALS.isActive()
+                                ? claim.shareKw
+                                : Math.min(claim.shareKw, getFreeKw(claim)));
                 enterKw(claim, claim.grantedKw);
             }
             hasRisen |= claim.grantedKw > previousKw;
@@ -351,7 +355,7 @@ final class GrantPass {
                 .setGrantedKw(claim.grantedKw)
                 .setKeepKw(Math.min(claim.shareKw, claim.grantedKw))
                 .setExpectedKw(expectedKw)
-                .setAttainableKw(claim.attainableKw)
+                .setAttainableKw(Mutation.INTENT_ABORTS_RIVAL.isActive() ? expectedKw : claim.attainableKw)
                 .setWaiting(claim.isWaiting())
                 .setEarly(claim.grant.getRequest().getEarly())
                 .setRecallOverdue(claim.isRecallOverdue)

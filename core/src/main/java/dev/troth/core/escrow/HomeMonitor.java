@@ -20,6 +20,7 @@ import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.RoundTimerRow;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.Mutation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,9 @@ final class HomeMonitor {
         Window window = round.getWindow();
         long startMillis =
                 Math.min(window.getEndMillis(), Math.max(window.getStartMillis(), nowMillis + MIN_MONITORING_MILLIS));
-        if (round.getRules().has(Feature.WARNINGS) && !round.getHomeId().equals(probes.getHomeId())) {
+        if (round.getRules().has(Feature.WARNINGS)
+                && !round.getHomeId().equals(probes.getHomeId())
+                && !Mutation.HOME_NOT_PROBED.isActive()) {
             getHome(round.getId()).addRound(new StoredTimers.Timer(window.getEndMillis(), round.getId(), startMillis));
             MonitoredHomeRow row = MonitoredHomeRow.newBuilder()
                     .setHomeId(round.getHomeId())
@@ -204,6 +207,9 @@ final class HomeMonitor {
     /** It does not wait for a failover if the warning would then miss the next start, or if a round is marked already. */
     private long getUnreachableMillis(String homeId, Home home) {
         long overdueMillis = probes.getOverdueMillis(homeId, MAX_TIMEOUT_MILLIS);
+        if (Mutation.HOME_REPORTED_LATE.isActive() && overdueMillis != TimerQueue.NEVER) {
+            overdueMillis += 30_000;
+        }
         return overdueMillis == TimerQueue.NEVER || !home.marked.isEmpty()
                 ? overdueMillis
                 : Math.clamp(

@@ -11,6 +11,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.LockChanged;
 import dev.troth.proto.LockState;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -111,6 +112,11 @@ final class LockPass {
 
     /** Returns whether the pass was complete. */
     boolean run(long nowMillis) {
+        if (Mutation.LOCK_RELEASED_ON_TIMEOUT.isActive()) {
+            List.copyOf(queue.recallable).stream()
+                    .filter(holder -> holder.getRound().getDeadlineMillis() + 1_000 <= nowMillis)
+                    .forEach(holder -> changeState(holder, LOCK_STATE_UNLOCKED));
+        }
         while (canChange() && queue.getDueMillis() <= nowMillis) {
             // Its round has parked, or its home is unreachable. Either way it must not block or take capacity.
             changeState(queue.getFirstToExpire(), LOCK_STATE_SUBSCRIBED);

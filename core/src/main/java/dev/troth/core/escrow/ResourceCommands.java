@@ -16,6 +16,7 @@ import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourcePutRefused;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.Mutation;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the creation of a resource and changes to its terms, and changes no actor. */
@@ -77,9 +78,10 @@ final class ResourceCommands {
             put.setCeilingBaseVersion(version);
         }
         if (resource != null) {
-            PrunedEnergy pruned = block.rules().has(Feature.LOGGED_PRUNING)
-                    ? PrunedEnergy.compute(resource, limits, resources.getHistory(), block.rules())
-                    : PrunedEnergy.NONE;
+            PrunedEnergy pruned =
+                    block.rules().has(Feature.LOGGED_PRUNING) && !Mutation.PRUNED_ENERGY_FORGOTTEN.isActive()
+                            ? PrunedEnergy.compute(resource, limits, resources.getHistory(), block.rules())
+                            : PrunedEnergy.NONE;
             refusal = isUnchanged ? null : checkHoldings(resource, limits, pruned, block);
             put.addAllPrunedEnergy(pruned.periods());
         }

@@ -4,6 +4,7 @@ import dev.troth.proto.CapacityStep;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +113,7 @@ record ResourceLimits(ResourceTerms terms, ResourceTerms ceiling) {
         for (long millis = 0; millis != Long.MAX_VALUE; millis = Math.min(own.untilMillis, allowed.untilMillis)) {
             long ownKw = own.readKw(millis);
             long allowedKw = allowed.readKw(millis);
-            if (ownKw > allowedKw) {
+            if (ownKw > allowedKw && !Mutation.CEILING_IGNORED.isActive()) {
                 return "capacity_kw=" + ownKw + (millis == 0 ? "" : " at " + Instant.ofEpochMilli(millis))
                         + " is above the ceiling's " + allowedKw;
             }

@@ -21,6 +21,7 @@ import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +132,8 @@ final class Dispatcher {
         while (remainingWork > 0
                 && hasDueRound()
                 && actors.rounds.getCommonDeadlines().hasPendingRounds()
-                && actors.streams.getLargestBatchBytes() < MAX_EXTENDED_BATCH_BYTES) {
+                && (actors.streams.getLargestBatchBytes() < MAX_EXTENDED_BATCH_BYTES
+                        || Mutation.UNBOUNDED_COMMON_DEADLINE.isActive())) {
             remainingWork -= actors.rounds.getScheduler().fireTimers(Math.min(remainingWork, baseWork));
             exchangeLocalMessages();
         }

@@ -31,6 +31,7 @@ import dev.troth.proto.RegisterToken;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TokenRow;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -155,7 +156,7 @@ public final class OrganizationHost {
     public void recordActivation() {
         recordEvent(
                 OrganizationEvent.newBuilder().setRulesActivated(log.getRules().getVersion()));
-        rulesActivated = true;
+        rulesActivated = !Mutation.ACTIVATION_NOT_ANNOUNCED.isActive();
     }
 
     public void recordRefusal(Caller caller, Command command, ApiError refusal) {

@@ -1,6 +1,7 @@
 package dev.troth.core.probe;
 
 import dev.troth.proto.PeerFreshness;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ public interface Freshness {
     long TOLERANCE_MILLIS = 1_000;
 
     static long getAgeLimitMillis(long roundTripMillis) {
-        return Math.max(MIN_AGE_LIMIT_MILLIS, 2 * roundTripMillis);
+        return Math.max(Mutation.OLD_PROBE_COUNTED.isActive() ? 1_000 : MIN_AGE_LIMIT_MILLIS, 2 * roundTripMillis);
     }
 
     String getHomeId();
@@ -42,7 +43,8 @@ public interface Freshness {
         if (peer == null || peer.getRequestTimeMillis() == 0) {
             return organizationId.equals(getHomeId());
         }
-        long roundTripMillis = peer.getRoundTripMillis();
+        long roundTripMillis =
+                Mutation.STALE_PROBE_COUNTED.isActive() ? peer.getRequestTimeMillis() : peer.getRoundTripMillis();
         return !peer.getLate()
                 && peer.getRequestTimeMillis()
                         >= Math.max(

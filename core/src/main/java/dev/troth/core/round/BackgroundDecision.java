@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import dev.troth.core.clearing.Solver;
+import dev.troth.protocol.Mutation;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,10 @@ public final class BackgroundDecision {
         Solver solver = Objects.requireNonNull(copy).getClosingState().getSolver();
         round.getPledges().setSolver(solver);
         // A decline voids the decision, but not the compiled conditions.
-        round.setPreparedDecision(stateChangeCount == round.getPledges().getStateChangeCount() ? prepared : null);
+        round.setPreparedDecision(
+                stateChangeCount == round.getPledges().getStateChangeCount()
+                                || Mutation.OUTDATED_BACKGROUND_DECISION.isActive()
+                        ? prepared
+                        : null);
     }
 }

@@ -6,6 +6,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.ConfirmationRow;
 import dev.troth.proto.ConfirmationsRow;
 import dev.troth.proto.RoundEvent;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import java.util.List;
 
@@ -121,13 +122,15 @@ final class Confirmations {
 
     /** Returns the organizations that owe an answer, or whose answer is old. The home is never one of them. */
     BitSet findStale(Rules blockRules, long nowMillis) {
-        boolean hasLifetime = blockRules.has(Feature.ANSWER_LIFETIME);
-        long oldestFreshMillis = nowMillis - computeBoundMillis();
+        boolean hasLifetime = blockRules.has(Feature.ANSWER_LIFETIME) && !Mutation.STALE_VOTE_COUNTED.isActive();
+        long oldestFreshMillis = Mutation.STALE_VOTE_COUNTED.isActive() ? 0 : nowMillis - computeBoundMillis();
         long lifetimeMillis = computeLifetimeMillis();
         return PledgeSets.select(
                 answeredRequestMillis.length,
                 index -> index != homeIndex
-                        && (owesAnswer(index)
+                        && ((owesAnswer(index)
+                                        && (!Mutation.UNANSWERED_EARLY_REQUEST_COUNTED.isActive()
+                                                || hasAnswered(index)))
                                 || (hasAnswered(index)
                                         && (answeredRequestMillis[index] < oldestFreshMillis
                                                 || (hasLifetime

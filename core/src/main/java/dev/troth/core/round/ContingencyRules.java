@@ -23,6 +23,7 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.StandbyCall;
 import dev.troth.proto.StandbySearchEnded;
+import dev.troth.protocol.Mutation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -98,7 +99,11 @@ final class ContingencyRules {
             BitSet owners = PledgeSets.unite(round.getPledges().findOwners(state.getCallable()), findOverdueOwners());
             for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
                 String ownerId = round.getOrganizationId(owner);
-                probes.requestProbeSince(ownerId, home.nowMillis() - DecidedEvaluation.PROBE_INTERVAL_MILLIS + 1);
+                probes.requestProbeSince(
+                        ownerId,
+                        Mutation.NO_PROBE_BEFORE_CALL.isActive()
+                                ? 1
+                                : home.nowMillis() - DecidedEvaluation.PROBE_INTERVAL_MILLIS + 1);
                 if (!probes.isOverdue(ownerId)) {
                     untilMillis = Math.min(untilMillis, probes.getOverdueMillis(ownerId));
                 }
@@ -186,8 +191,15 @@ final class ContingencyRules {
         BitSet live = PledgeSets.subtract(committed.getMembers(), round.selectCancelled());
         BitSet overdueOwners = findOverdueOwners();
         BitSet omittedOwners = terms.getMaxKw() == 0 ? new BitSet(0) : overdueOwners;
-        BitSet unsupportiveOwners = usesSearch ? overdueOwners : new BitSet(0);
-        StandbyCall call = mayCall ? selectCall(committed, live, omittedOwners, unsupportiveOwners) : null;
+        BitSet unsupportiveOwners =
+                usesSearch && !Mutation.CALL_RESTS_ON_OVERDUE_OWNER.isActive() ? overdueOwners : new BitSet(0);
+        StandbyCall call = mayCall
+                ? selectCall(
+                        committed,
+                        live,
+                        Mutation.OVERDUE_OWNER_CALLED_FIRST.isActive() ? new BitSet(0) : omittedOwners,
+                        unsupportiveOwners)
+                : null;
         long remainingKw = computeIssuableKw(committed, live, call);
         if (!omittedOwners.isEmpty() && (call == null || remainingKw < terms.getRequiredKw())) {
             // An owner is overdue after a pause of a second, which must cause neither a notice nor a stand-down.
@@ -196,7 +208,7 @@ final class ContingencyRules {
                     ? remainingKw
                     : Math.max(remainingKw, computeIssuableKw(committed, live, callOfAll));
             // A call that misses required_kw could leave too little of max_kw for the overdue owners.
-            call = call == null || mayStandDown ? callOfAll : call;
+            call = call == null || (mayStandDown && !Mutation.CALL_BEFORE_STAND_DOWN.isActive()) ? callOfAll : call;
         }
         BitSet expired = Objects.requireNonNull(round.findAssurance()).getExpired();
         boolean mayAwaitRenewal = expired.intersects(live) && readsFreshness();

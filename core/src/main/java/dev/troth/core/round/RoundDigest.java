@@ -9,6 +9,7 @@ import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundRow;
+import dev.troth.protocol.Mutation;
 import org.jspecify.annotations.Nullable;
 
 /** The hashes of a round's terms and events, which its participants certify. Each is empty if the round's rules lack it. */
@@ -27,7 +28,7 @@ final class RoundDigest {
     /** Takes the serialized event at the start of {@code event}. */
     void addEvent(long timeMillis, byte[] event, int eventSize) {
         if (hashes != null) {
-            RoundHashes.extendLog(hashes, timeMillis, event, eventSize);
+            RoundHashes.extendLog(hashes, Mutation.EVENT_TIME_NOT_HASHED.isActive() ? 0 : timeMillis, event, eventSize);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
+import dev.troth.protocol.Mutation;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
@@ -68,7 +69,7 @@ final class RoundTimers {
 
     /** Returns when the round aborts if it is still closing. */
     static long getExpiryMillis(RoundActor round, Rules blockRules) {
-        if (!round.isCancellable()) {
+        if (!round.isCancellable() || Mutation.FINALIZED_AFTER_WINDOW.isActive()) {
             return getDecideByMillis(round);
         }
         return round.getRules().has(Feature.WINDOW_EXPIRY) || blockRules.has(Feature.DELIVERY_MARGIN)

@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import com.google.protobuf.ByteString;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.proto.RoundRow;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 
 /** What a decided round awaits from its participants, which it identifies by their indexes in the audience. */
@@ -132,7 +133,9 @@ final class Settlement {
     }
 
     boolean isComplete() {
-        return unapplied.isEmpty() && deferred.isEmpty() && activating.isEmpty();
+        return unapplied.isEmpty()
+                && deferred.isEmpty()
+                && (activating.isEmpty() || Mutation.SETTLED_BEFORE_ACTIVATION.isActive());
     }
 
     /** Returns the indexes of the committed pledges that wait for Activate. The caller must not change the set. */

@@ -10,6 +10,7 @@ import dev.troth.proto.Activate;
 import dev.troth.proto.Notice;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundSettled;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,8 @@ final class SettlementEvaluation {
     static RoundEvent decideNotice(RoundActor round, Selection selection, BitSet unissuable) {
         BitSet undeclined = PledgeSets.subtract(
                 PledgeSets.unite(selection.getMembers(), round.getDisplaced()), round.selectCancelled());
-        BitSet holding = selection.solve(PledgeSets.subtract(undeclined, unissuable));
+        BitSet issuable = PledgeSets.subtract(undeclined, unissuable);
+        BitSet holding = Mutation.DEPENDENTS_NOT_NOTIFIED.isActive() ? issuable : selection.solve(issuable);
         Notice.Builder notice = Notice.newBuilder().setRemainingKw(selection.getTotalKw(holding));
         PledgeSets.forEachNumber(PledgeSets.subtract(undeclined, holding), notice::addLostNumbers);
         return round.newLinkedEvent().setNoticeSent(notice).build();

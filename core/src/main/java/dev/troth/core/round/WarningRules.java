@@ -9,6 +9,7 @@ import dev.troth.core.rules.WarningUpdates;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Warning;
+import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class WarningRules {
     /** Returns when to call {@link #decideWarning} after a change at {@code nowMillis}. Requires an outcome. */
     static long getEvaluationMillis(RoundActor round, Rules blockRules, long nowMillis) {
         long timeoutMillis = getTimeoutMillis(round, blockRules);
+        if (Mutation.LATE_WARNING.isActive() && nowMillis <= timeoutMillis) {
+            return timeoutMillis + 3_000;
+        }
         return nowMillis <= timeoutMillis ? timeoutMillis : nowMillis + getUpdateDelayMillis(round);
     }
 
@@ -49,7 +53,7 @@ final class WarningRules {
         // A false condition cancels its effect only with the notice. Until then a call can restore it.
         BitSet live = standbyOwners.isEmpty() ? selection.solve(undeclined) : undeclined;
         BitSet confirmed = assurance.selectConfirmed(pledges);
-        BitSet assured = selection.solve(confirmed);
+        BitSet assured = Mutation.UNMET_CONDITION_ASSURED.isActive() ? confirmed : selection.solve(confirmed);
         BitSet deferred = PledgeSets.intersect(live, round.getSettlement().getDeferred());
         BitSet unconfirmed = PledgeSets.subtract(live, PledgeSets.unite(confirmed, deferred));
 

@@ -14,6 +14,7 @@ import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamHead;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +75,14 @@ public final class Inbox {
             return new SliceVerdict.Gap();
         }
         if (Slices.getEndSequence(slice) <= stream.getReceivedCount()) {
-            return new SliceVerdict.Stale();
+            if (!Mutation.SKIPPED_DUPLICATE_CHECK.isActive()) {
+                return new SliceVerdict.Stale();
+            }
+            stream = stream.toBuilder()
+                    .setReceivedCount(slice.getFirstSequence())
+                    .setChainHash(slice.getPreviousHash())
+                    .setLastHeight(0)
+                    .build();
         }
         try {
             return verifyAndAdvance(stream, slice);

@@ -3,6 +3,7 @@ package dev.troth.node.peer;
 import dev.troth.node.peer.Subscription.RouteKind;
 import dev.troth.proto.Member;
 import dev.troth.proto.Reachability;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -137,7 +138,9 @@ final class RouteSelector {
         standbyDelayMillis -= elapsedMillis;
         standbyHoldMillis -= elapsedMillis;
         probeDirectRoutes();
-        probeProxies();
+        if (!Mutation.NO_PROXY_ROUTES.isActive()) {
+            probeProxies();
+        }
         updateStandby();
         updateHedgedRelayRequest(elapsedMillis);
         if (unhealthyMillis >= RELAY_DELAY_MILLIS || (hasOverdueRelay() && hedgedRelayRequest == null)) {

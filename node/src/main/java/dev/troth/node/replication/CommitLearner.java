@@ -3,6 +3,7 @@ package dev.troth.node.replication;
 import dev.troth.ledger.key.Majority;
 import dev.troth.proto.RaftEnvelope;
 import dev.troth.proto.RaftProgress;
+import dev.troth.protocol.Mutation;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -113,7 +114,9 @@ final class CommitLearner {
                 Long.MAX_VALUE,
                 ReplicaEndpoint.toIds(state.remoteVotingMembers()),
                 id -> getSyncedIndex(reports.get(id), own));
-        long index = Math.min(othersIndex, own.getProgress().getSyncedIndex());
+        long index = Math.min(
+                Mutation.COMMIT_WITHOUT_MAJORITY.isActive() ? Long.MAX_VALUE : othersIndex,
+                own.getProgress().getSyncedIndex());
         return index > state.commitIndex() && state.log().getLogEntry(index).getTerm() == state.term() ? index : 0;
     }
 

@@ -6,6 +6,7 @@ import dev.troth.node.group.MemberDirectory;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.store.RecordFile;
 import dev.troth.proto.MembershipRecord;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +36,7 @@ final class MembershipStore {
         hostCopy = openCopy(environment.openHostDisk());
         hostDirectoryId = environment.getHostDirectoryId();
         voters = new VoterSet(LogPosition.EMPTY, initialVoterIds);
-        for (var copy : List.of(dataCopy, hostCopy)) {
+        for (var copy : Mutation.HOST_RECORD_IGNORED.isActive() ? List.of(dataCopy) : List.of(dataCopy, hostCopy)) {
             MembershipRecord stored = copy.getRecord();
             if (stored != null) {
                 voters = voters.selectLatest(VoterSet.decode(stored.getVoters()));

@@ -4,6 +4,7 @@ import dev.troth.ledger.key.Majority;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.RaftReplicaState;
+import dev.troth.protocol.Mutation;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -52,6 +53,9 @@ final class Recovery {
         this.latestVoters = logVoters;
         this.latestKeySet = ownState.getKeySet();
         observeState(ownState);
+        if (Mutation.VOTE_AFTER_DISK_LOSS.isActive()) {
+            minimumPosition = LogPosition.EMPTY;
+        }
     }
 
     /** Returns the replicas whose answers count. */
@@ -356,7 +360,9 @@ final class Recovery {
         // A history starts only once every voter has a membership record. Otherwise one that was merely slow would
         // later count as a lost disk.
         boolean isSufficient = historyKnown
-                ? hasEnoughDisks(voterIds) && getNewMachineIds(voterIds).isEmpty()
+                ? (hasEnoughDisks(voterIds) && getNewMachineIds(voterIds).isEmpty())
+                        || (Mutation.LOST_DISKS_COUNTED.isActive()
+                                && (hasLogWithCertifiedBlocks() || hasEnoughDisks(voterIds)))
                 : isFirstStart() && getAnswers(voterIds).allMatch(RaftReplicaState::getDiskKept);
         return isSufficient && getSilentIds(voterIds).isEmpty() ? findLatestPosition(getAnswers(voterIds)) : null;
     }

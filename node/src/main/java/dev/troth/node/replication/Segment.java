@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.troth.ledger.disk.DiskFile;
 import dev.troth.proto.RaftRecord;
+import dev.troth.protocol.Mutation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -151,7 +152,9 @@ final class Segment {
     }
 
     void sync() {
-        file.sync();
+        if (!Mutation.SKIPPED_FSYNC.isActive()) {
+            file.sync();
+        }
         syncedLength = length;
     }
 

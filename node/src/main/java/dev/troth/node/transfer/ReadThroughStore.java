@@ -7,6 +7,7 @@ import dev.troth.core.store.KeyHasher;
 import dev.troth.core.store.Packs;
 import dev.troth.core.store.StateSnapshot;
 import dev.troth.core.store.StateStore;
+import dev.troth.protocol.Mutation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,7 +165,8 @@ final class ReadThroughStore implements StateStore {
             return local.getAll(keys);
         }
         Map<ByteString, ByteString> remoteValues = new HashMap<>();
-        snapshot.readValues(remoteKeys, remoteValues::put);
+        snapshot.readValues(
+                remoteKeys, Mutation.HISTORY_NOT_READ.isActive() ? remoteValues::remove : remoteValues::put);
         if (isComplete()) {
             return local.getAll(keys);
         }

@@ -4,6 +4,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
 import dev.troth.proto.RulesTraffic;
+import dev.troth.protocol.Mutation;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -52,6 +53,10 @@ public final class RulesActivator {
             return current;
         }
         long nowNanos = monotonicNanos.getAsLong();
+        if (Mutation.ACTIVATION_BY_ANY_MEMBER.isActive()
+                && memberIds.get().stream().anyMatch(id -> hasConfirmed(id, next, nowNanos))) {
+            return next;
+        }
         if (memberIds.get().stream().allMatch(id -> id.equals(replicaId) || hasConfirmed(id, next, nowNanos))) {
             return next;
         }

@@ -13,6 +13,7 @@ import dev.troth.proto.BlockSignature;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ReplicaSignature;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -195,7 +196,7 @@ public final class Certifier {
 
     private @Nullable Certificate assembleCertificate(PendingBlock pending) {
         SealedBlock block = pending.block;
-        int quorum = KeySets.getQuorum(block.getSigningKeySet());
+        int quorum = Mutation.SEND_BEFORE_CERTIFICATION.isActive() ? 1 : KeySets.getQuorum(block.getSigningKeySet());
         if (pending.ownSignature != null) {
             pending.validSignatures.put(pending.ownSignature.getMemberIndex(), pending.ownSignature);
         }
