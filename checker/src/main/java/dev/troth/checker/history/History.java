@@ -17,6 +17,7 @@ public final class History {
 
     private final List<Observation> observations = new ArrayList<>();
     private final List<Series> series = new ArrayList<>();
+    private final List<Iterable<Observation>> sources = new ArrayList<>();
 
     public synchronized void record(Observation observation) {
         observations.add(observation);
@@ -30,9 +31,15 @@ public final class History {
         series.add(new Series(count, generator));
     }
 
+    /** Adds the observations that {@code source} reads on demand. */
+    public synchronized void recordSource(Iterable<Observation> source) {
+        sources.add(source);
+    }
+
     /** Passes each observation to {@code visitor}, from several threads. */
     public synchronized void visitInParallel(Consumer<Observation> visitor) {
         observations.parallelStream().forEach(visitor);
+        sources.parallelStream().forEach(source -> source.forEach(visitor));
         for (Series entry : series) {
             IntStream.range(0, entry.count())
                     .parallel()

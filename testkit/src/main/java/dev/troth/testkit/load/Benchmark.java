@@ -24,8 +24,7 @@ final class Benchmark {
             long missingReceiptCount,
             long lastDeadlineMillis,
             boolean local,
-            List<RoundTiming> timings,
-            RunVerifier verifier) {}
+            List<RoundTiming> timings) {}
 
     private final Cluster cluster;
     private final Workload workload;
@@ -132,8 +131,7 @@ final class Benchmark {
                 measurement.pledges().getMissingReceiptCount(),
                 clock.toEpochMillis(workload.getLastDeadlineNanos()),
                 usage.isLocal(),
-                rounds.getTimings(),
-                verifier);
+                rounds.getTimings());
     }
 
     /** A deferred effect reaches its feed after the outcome. */

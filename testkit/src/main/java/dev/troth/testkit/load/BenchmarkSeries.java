@@ -1,16 +1,16 @@
 package dev.troth.testkit.load;
 
-import dev.troth.checker.CheckReport;
-import dev.troth.checker.HistoryChecker;
+import dev.troth.checker.evidence.Evidence;
 import dev.troth.checker.history.History;
 import dev.troth.node.deployment.Cluster;
-import dev.troth.testkit.checker.LogReplay;
+import dev.troth.testkit.checker.EvidenceCheck;
 import dev.troth.testkit.workload.Workload;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,18 +51,53 @@ public final class BenchmarkSeries implements AutoCloseable {
     }
 
     /** Returns each run's report, as testtools/README.md describes it. {@code correct} is the verdict. */
-    public List<JsonObject> checkRuns() {
+    public List<JsonObject> checkRuns() throws IOException {
+        List<String> violations = findClientViolations();
+        JsonObject check = new JsonObject();
+        if (results.getLast().drained()) {
+            Evidence evidence = new Evidence(Files.createTempDirectory("troth-evidence"));
+            try {
+                checkHistory(evidence, check, violations);
+            } finally {
+                evidence.delete();
+            }
+        }
+        return describeRuns(check, violations);
+    }
+
+    /** Adds the history to {@code evidence} for a later check. Returns each run's report, without a verdict unless it has failed. */
+    public List<JsonObject> exportRuns(Evidence evidence) throws IOException {
+        progress.accept("exporting the history");
+        Benchmark.Result last = results.getLast();
+        evidence.addHistory(history, last.drained() ? last.lastDeadlineMillis() : Long.MIN_VALUE);
+        List<String> violations = findClientViolations();
+        List<JsonObject> reports = describeRuns(new JsonObject(), violations);
+        if (violations.isEmpty()) {
+            reports.forEach(report -> report.remove("correct"));
+        }
+        return reports;
+    }
+
+    @Override
+    public void close() {
+        if (feeds != null) {
+            feeds.close();
+        }
+        clients.close();
+    }
+
+    private List<String> findClientViolations() {
         List<String> violations = new ArrayList<>();
         if (results.stream().anyMatch(result -> result.missingReceiptCount() > 0)) {
             violations.add("missing_receipt");
         }
-        JsonObject check = new JsonObject();
-        if (results.getLast().drained()) {
-            progress.accept("checking the history");
-            checkHistory(results.getLast(), check, violations);
-        } else {
+        if (!results.getLast().drained()) {
             violations.add("drain_timeout");
         }
+        return violations;
+    }
+
+    private List<JsonObject> describeRuns(JsonObject check, List<String> violations) {
         return results.stream()
                 .map(Benchmark.Result::report)
                 .map(report -> report.mergeIn(check)
@@ -75,40 +110,25 @@ public final class BenchmarkSeries implements AutoCloseable {
                 .toList();
     }
 
-    @Override
-    public void close() {
-        if (feeds != null) {
-            feeds.close();
-        }
-        clients.close();
-    }
-
-    private void checkHistory(Benchmark.Result last, JsonObject report, List<String> violations) {
-        long startNanos = System.nanoTime();
-        HistoryChecker checker = new HistoryChecker(cluster.getFederation()).withSettledBy(last.lastDeadlineMillis());
+    private void checkHistory(Evidence evidence, JsonObject report, List<String> violations) throws IOException {
+        progress.accept("exporting the history and the logs");
+        Benchmark.Result last = results.getLast();
+        evidence.addHistory(history, last.lastDeadlineMillis());
         ClosingLog closing = new ClosingLog(results.stream()
                 .flatMap(result -> result.timings().stream())
                 .map(RoundTiming::roundId)
                 .toList());
-        CheckReport check = last.verifier()
-                .checkHistory(options.replay() ? checker.withReplay(LogReplay::new) : checker, closing::addBlock);
+        List<String> unavailableReplicas = LogExporter.exportLogs(cluster, evidence, closing::addBlock);
         results.forEach(result ->
                 result.report().put("trace", new TraceReport(result.timings(), closing::getMessages).describe()));
-        progress.accept(check.toString());
-        check.violationCounts()
-                .keySet()
-                .forEach(failed -> violations.add(failed.name().toLowerCase(Locale.ROOT)));
-        List<String> unavailableReplicas = last.verifier().getUnavailableReplicas();
         unavailableReplicas.forEach(progress);
+        progress.accept("checking the history");
+        report.mergeIn(EvidenceCheck.checkEvidence(evidence, options.replay(), progress))
+                .put("unavailable_replicas", unavailableReplicas.size());
+        report.getJsonArray("violations").forEach(violation -> violations.add((String) violation));
         // On other hosts, faults are injected from outside, and a replica may be down on purpose.
         if (last.local() && !unavailableReplicas.isEmpty()) {
             violations.add("replica_unavailable");
         }
-        report.put("unavailable_replicas", unavailableReplicas.size())
-                .put("checked_pledges", check.pledgeCount())
-                .put("checked_blocks", check.blockCount())
-                .put("checked_receipts", check.receiptCount())
-                .put("replayed", options.replay())
-                .put("check_s", Math.round((System.nanoTime() - startNanos) / 1e8) / 10.0);
     }
 }

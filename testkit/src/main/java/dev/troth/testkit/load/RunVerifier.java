@@ -1,48 +1,30 @@
 package dev.troth.testkit.load;
 
-import dev.troth.checker.CheckReport;
-import dev.troth.checker.HistoryChecker;
 import dev.troth.checker.history.History;
 import dev.troth.checker.history.Observation;
-import dev.troth.checker.history.ReplicaLog;
 import dev.troth.client.TrothClient;
-import dev.troth.node.deployment.ClusterOrganization;
-import dev.troth.node.deployment.ClusterReplica;
-import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.GetRoundRequest;
-import dev.troth.proto.ListBlocksRequest;
-import dev.troth.proto.ListEffectsRequest;
-import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.SubmitPledgeRequest;
-import dev.troth.protocol.ApiException;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** After the load has stopped, samples the read paths, resends some pledges, and runs the history checker. */
+/** After the load has stopped, samples the read paths and resends some pledges. */
 final class RunVerifier {
     private static final int RESENT_PLEDGE_COUNT = 2_000;
     private static final int READ_ROUND_COUNT = 200;
-    private static final int MAX_READ_EFFECT_COUNT = 50_000;
     private static final Duration QUIESCENCE_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_QUIESCENCE_POLL_COUNT = 30;
-    private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(20);
 
     private final Workload workload;
     private final RequestFactory requests;
     private final ClusterClients clients;
     private final PledgeLog pledges;
     private final History history;
-    private final List<String> unavailableReplicas = new ArrayList<>();
 
     RunVerifier(
             Workload workload, RequestFactory requests, ClusterClients clients, PledgeLog pledges, History history) {
@@ -59,29 +41,6 @@ final class RunVerifier {
         resendPledges(sender);
         waitUntilQuiescent();
         readRounds();
-    }
-
-    /** Call it after the last run on the cluster, because it reads each effect feed to its end. {@code onBlock} receives each block that the checker reads, from several threads. */
-    CheckReport checkHistory(HistoryChecker checker, Consumer<ArchivedBlock> onBlock) {
-        IntStream.range(0, clients.getOrganizationCount()).parallel().forEach(this::readEffects);
-        // Each replica's last block is read before the full logs, so that it cannot be ahead of them.
-        List<ReplicaLog> lastBlocks = readLastBlocks();
-        List<ReplicaLog> logs = new ArrayList<>();
-        Map<String, TrothClient> clientsById = new HashMap<>();
-        for (int index = 0; index < clients.getOrganizationCount(); index++) {
-            TrothClient client = clients.getClient(index, 0);
-            clientsById.put(clients.getOrganizationId(index), client);
-            logs.add(new ReplicaLog(clients.getOrganizationId(index), "any", () -> new RemoteLog(client, 1, onBlock)));
-        }
-        logs.addAll(lastBlocks);
-        return checker.withLaterBlocks(
-                        (id, height) -> new RemoteLog(Objects.requireNonNull(clientsById.get(id)), height, onBlock))
-                .check(history, logs);
-    }
-
-    /** Returns the replicas whose last block {@link #checkHistory} could not read, each with the cause. */
-    synchronized List<String> getUnavailableReplicas() {
-        return List.copyOf(unavailableReplicas);
     }
 
     private Observation createReply(int index) {
@@ -154,55 +113,5 @@ final class RunVerifier {
                 .getRound(GetRoundRequest.newBuilder().setRoundId(roundId).build())
                 .thenAccept(round ->
                         history.record(new Observation.RoundRead(clients.getOrganizationId(organizationIndex), round)));
-    }
-
-    /** Reads consecutive pages from different replicas, because a cursor must be valid at all of them. */
-    private void readEffects(int organizationIndex) {
-        // Other traffic can add entries after the last page, so the feed is complete only through this block.
-        long height = TrothClient.await(clients.getClient(organizationIndex, 0).getStatus())
-                .getCertifiedHeight();
-        List<ListEffectsResponse> pages = new ArrayList<>();
-        int effectCount = 0;
-        String cursor = "";
-        boolean complete = false;
-        for (int pageIndex = 0; !complete && effectCount < MAX_READ_EFFECT_COUNT; pageIndex++) {
-            ListEffectsResponse page = TrothClient.await(clients.getClient(organizationIndex, pageIndex)
-                    .listEffects(ListEffectsRequest.newBuilder()
-                            .setAfter(cursor)
-                            .setIncludeWarnings(false)
-                            .setLimit(1_000)
-                            .build()));
-            pages.add(page);
-            effectCount += page.getEffectsCount();
-            complete = page.getEffectsCount() + page.getNoticesCount() == 0;
-            cursor = page.getNextCursor();
-        }
-        history.record(new Observation.EffectFeedRead(
-                clients.getOrganizationId(organizationIndex),
-                pages,
-                complete ? height : 0,
-                /* includesWarnings= */ false));
-    }
-
-    private List<ReplicaLog> readLastBlocks() {
-        return clients.getCluster().getReplicas().parallelStream()
-                .map(replica -> new ReplicaLog(replica.getOrganizationId(), replica.getId(), readLastBlock(replica)))
-                .toList();
-    }
-
-    private List<ArchivedBlock> readLastBlock(ClusterReplica replica) {
-        ClusterOrganization organization = clients.getCluster().getOrganization(replica.getOrganizationId());
-        try (TrothClient client = clients.createClient(organization, List.of(replica.getUrl()), REPLICA_TIMEOUT)) {
-            ListBlocksRequest.Builder request =
-                    ListBlocksRequest.newBuilder().setFirstHeight(1).setLimit(1);
-            request.setFirstHeight(
-                    TrothClient.await(client.listBlocks(request.build())).getCertifiedHeight());
-            return TrothClient.await(client.listBlocks(request.build())).getBlocksList();
-        } catch (ApiException exception) {
-            synchronized (this) {
-                unavailableReplicas.add(replica + ": " + exception.getMessage());
-            }
-            return List.of();
-        }
     }
 }

@@ -18,6 +18,8 @@ import picocli.CommandLine.Command;
             PathsCommand.class,
             FleetCommand.class,
             RecoveryCommand.class,
-            GrowthCommand.class
+            GrowthCommand.class,
+            ExportCommand.class,
+            CheckCommand.class
         })
 public final class BenchCommand implements TestToolCommand {}

@@ -3,6 +3,7 @@ package dev.troth.testtools.bench;
 import static dev.troth.testtools.bench.Ranges.MAX_SECONDS;
 import static dev.troth.testtools.bench.Ranges.requireInRange;
 
+import dev.troth.checker.evidence.Evidence;
 import dev.troth.cli.cluster.LaunchOptions;
 import dev.troth.cli.cluster.SizeOptions;
 import dev.troth.cli.common.ExitStatus;
@@ -16,6 +17,7 @@ import dev.troth.node.deployment.TemporaryCluster;
 import dev.troth.proto.LaunchSettings;
 import dev.troth.testkit.load.BenchmarkSeries;
 import dev.troth.testkit.load.LoadOptions;
+import dev.troth.testkit.load.LogExporter;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import io.vertx.core.json.JsonObject;
@@ -54,6 +56,14 @@ abstract class WorkloadCommand implements Callable<Integer> {
             description = "Use this running cluster, on any hosts. Default: a temporary local one.")
     @Nullable
     Path directory;
+
+    @Option(
+            names = "--export",
+            paramLabel = "EVIDENCE",
+            description =
+                    "Add the history to this directory instead of checking it. See 'bench export' and 'bench check'.")
+    @Nullable
+    Path evidenceDirectory;
 
     @Mixin
     SizeOptions size = new SizeOptions();
@@ -122,7 +132,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
         }
     }
 
-    private int runOn(Cluster cluster, boolean temporary) {
+    private int runOn(Cluster cluster, boolean temporary) throws IOException {
+        Evidence evidence = evidenceDirectory == null ? null : new Evidence(evidenceDirectory).create();
         requireInRange("--runs", runCount, 1, MAX_RUN_COUNT);
         Workload workload = createWorkload(createTraffic(cluster, 0));
         LoadOptions options =
@@ -141,14 +152,17 @@ abstract class WorkloadCommand implements Callable<Integer> {
             for (int runIndex = 1; drained && runIndex < runCount; runIndex++) {
                 drained = series.runWorkload(createWorkload(createTraffic(cluster, runIndex)));
             }
-            reports = series.checkRuns();
+            reports = evidence == null ? series.checkRuns() : series.exportRuns(evidence);
+            if (evidence != null && temporary) {
+                LogExporter.exportLogs(cluster, evidence, _ -> {}).forEach(this::printProgress);
+            }
         } finally {
             if (temporary) {
                 printFailedReplicas(cluster);
             }
         }
         reports.forEach(report -> spec.commandLine().getOut().println(report.encode()));
-        return reports.getLast().getBoolean("correct") ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        return reports.getLast().getBoolean("correct", true) ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
     private Traffic createTraffic(Cluster cluster, int runIndex) {

@@ -17,6 +17,7 @@ import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs short benchmarks on two organizations of three processes. The history checker makes most of the assertions. */
 class BenchCommandTest {
@@ -91,6 +93,20 @@ class BenchCommandTest {
                 .isEqualTo(2);
         assertThat(report.getInteger("aborted") + blocked.getInteger("aborted")).isEqualTo(58);
         assertThat(fallback.getInteger("finalized")).isEqualTo(60);
+    }
+
+    @Test
+    void checksAnExportedRunFromItsFiles(@TempDir Path evidence) {
+        JsonObject run = runBenchmark("stampede --pledges 300 --rate 50 --warmup 1 --export " + evidence);
+        assertThat(run.fieldNames()).doesNotContain("correct");
+        assertThat(executeCheck(evidence)).isEqualTo(ExitStatus.FAILURE);
+        assertThat(errors.toString()).contains("has no exported logs");
+
+        assertThat(execute("export " + evidence)).isEqualTo(ExitStatus.SUCCESS);
+        output.getBuffer().setLength(0);
+        assertThat(executeCheck(evidence)).as("%s", errors).isEqualTo(ExitStatus.SUCCESS);
+        assertThat(new JsonObject(output.toString()).getInteger("checked_pledges"))
+                .isGreaterThanOrEqualTo(run.getInteger("acknowledged"));
     }
 
     @Test
@@ -179,9 +195,17 @@ class BenchCommandTest {
     private int execute(String arguments) {
         List<String> command = new ArrayList<>(List.of(("bench " + arguments).split(" ")));
         command.addAll(List.of("--dir", temporary.getCluster().getDirectory().toString()));
+        return executeCommand(command.toArray(String[]::new));
+    }
+
+    private int executeCheck(Path evidence) {
+        return executeCommand("bench", "check", evidence.toString());
+    }
+
+    private int executeCommand(String... command) {
         return Main.createCommandLine()
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errors, true))
-                .execute(command.toArray(String[]::new));
+                .execute(command);
     }
 }
