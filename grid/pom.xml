@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.troth</groupId>
     <artifactId>troth</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>troth-grid</artifactId>
   <description>The grid data set of the demo and the benchmarks</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.troth</groupId>
     <artifactId>troth</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>troth-protocol</artifactId>
   <description>Protobuf schemas and their JSON form</description>

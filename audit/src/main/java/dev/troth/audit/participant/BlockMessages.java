@@ -49,6 +49,7 @@ public final class BlockMessages {
                         RELEASE_LOCKS,
                         PRECOMMIT,
                         OUTCOME,
+                        CLOSURE_ENTRY,
                         ACTIVATE,
                         NOTICE -> FROM_HOME;
                 case OFFER,

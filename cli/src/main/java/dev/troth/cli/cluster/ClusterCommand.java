@@ -158,9 +158,10 @@ public final class ClusterCommand {
             if (Cluster.exists(directory)) {
                 Cluster cluster = Cluster.open(directory);
                 shape.requireMatch(cluster);
-                if (shape.rulesOption.getRules() != Rules.NEWEST) {
-                    // The release that created the cluster wrote no limit if that version was its newest.
-                    cluster.limitRules(shape.rulesOption.getRules());
+                Rules requestedRules = shape.rulesOption.findRules();
+                if (requestedRules != null && requestedRules != Rules.DEFAULT) {
+                    // The release that created the cluster wrote no limit if that version was its default.
+                    cluster.limitRules(requestedRules);
                 }
                 return cluster;
             }

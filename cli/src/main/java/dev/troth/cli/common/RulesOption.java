@@ -1,7 +1,5 @@
 package dev.troth.cli.common;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.troth.core.rules.Rules;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -10,11 +8,13 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The rules version of a new federation. */
 public final class RulesOption {
+    private static final String VARIABLE = "TROTH_RULES_VERSION";
+
     @Option(
             names = "--rules-version",
             paramLabel = "VERSION",
             converter = Converter.class,
-            description = "The rules version that a new federation starts with. Default: the newest.")
+            description = "The rules version that a new federation starts with. Default: $" + VARIABLE + ", or 5.")
     @Nullable
     Rules rules;
 
@@ -37,7 +37,16 @@ public final class RulesOption {
         return rules;
     }
 
+    /** The variable is no default value of the option, because only the option contradicts an existing cluster. */
     public Rules getRules() {
-        return requireNonNullElse(rules, Rules.NEWEST);
+        if (rules != null) {
+            return rules;
+        }
+        String text = System.getenv(VARIABLE);
+        try {
+            return text == null || text.isEmpty() ? Rules.DEFAULT : new Converter().convert(text);
+        } catch (TypeConversionException exception) {
+            throw new IllegalArgumentException(VARIABLE + ": " + exception.getMessage(), exception);
+        }
     }
 }

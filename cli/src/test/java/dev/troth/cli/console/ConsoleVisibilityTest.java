@@ -16,14 +16,14 @@ class ConsoleVisibilityTest extends ConsoleScenario {
     @Test
     void showsLinksAsUnknownAndReplicasAsSilentWithoutAMajority() {
         browser.clickControl("Federation");
-        browser.waitForText("#peers", "org-02 Direct " + Rules.NEWEST.getVersion());
+        browser.waitForText("#peers", "org-02 Direct " + Rules.DEFAULT.getVersion());
         browser.waitForText("#replicas", "replica-1 This replica", "replica-2 Reporting", "replica-3 Reporting");
         Object release = browser.runScript("return document.querySelector('#replicas td:nth-child(3)').textContent");
         assertThat(release).asString().isNotIn("", "Unknown", "0.1.0");
 
         List<ClusterReplica> others = cluster.getReplicas().stream().skip(1).toList();
         runWhilePaused(others, () -> {
-            browser.waitForText("#peers", "org-02 Unknown " + Rules.NEWEST.getVersion(), "Unknown Unknown");
+            browser.waitForText("#peers", "org-02 Unknown " + Rules.DEFAULT.getVersion(), "Unknown Unknown");
             browser.waitForText("#reachable", "Unknown", "No recent report on 1 link");
             browser.waitForText("#skew", "Unknown");
             browser.waitForText("#replicas", "replica-2 Silent " + release, "replica-3 Silent " + release);

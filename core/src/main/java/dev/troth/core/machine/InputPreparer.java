@@ -115,6 +115,7 @@ final class InputPreparer {
                     CONDITION_INPUTS,
                     PRECOMMIT,
                     OUTCOME,
+                    CLOSURE_ENTRY,
                     ACTIVATE,
                     CONFIRM,
                     NOTICE,

@@ -255,7 +255,9 @@ public enum Feature {
     /** An operator may withdraw a pledge, which an outage needs while the pledge's round is open. */
     OPERATOR_WITHDRAWALS(5),
     /** The terms that an admin sets bound those that an agent sets. */
-    RESOURCE_CEILING(2);
+    RESOURCE_CEILING(2),
+    /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */
+    CLOSURES(6);
 
     final int firstVersion;
 

@@ -11,9 +11,18 @@ public enum Rules {
     VERSION_2(2),
     VERSION_3(3),
     VERSION_4(4),
-    VERSION_5(5);
+    VERSION_5(5),
+    /** Not pinned: a later build may execute it differently. */
+    VERSION_6(6);
 
-    public static final Rules NEWEST = VERSION_5;
+    public static final Rules NEWEST = VERSION_6;
+
+    /**
+     * A new federation's version, and the newest that a replica activates unless it is configured otherwise. Version 6
+     * closes a common deadline with less work, but activation is permanent, so it becomes the default once it is pinned.
+     * Until then, select it only for data that may be discarded. See {@code journal/closure-format.md}.
+     */
+    public static final Rules DEFAULT = VERSION_5;
 
     private final int version;
 

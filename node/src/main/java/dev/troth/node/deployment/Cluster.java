@@ -72,7 +72,7 @@ public final class Cluster {
         ConfigFiles.writePublic(
                 cluster.getFederationFile(),
                 Federations.assemble("cluster-" + UUID.randomUUID(), spec.rules(), publicParts));
-        if (spec.rules() != Rules.NEWEST) {
+        if (spec.rules() != Rules.DEFAULT) {
             cluster.limitRules(spec.rules());
         }
         cluster.setLaunchSettings(LaunchSettings.getDefaultInstance());
@@ -93,7 +93,7 @@ public final class Cluster {
         return new Cluster(directory);
     }
 
-    /** Sets {@code max_rules_version} where it is unset. A replica without it activates the newest version at its start. */
+    /** Sets {@code max_rules_version} where it is unset. A replica without it activates the default version at its start. */
     public void limitRules(Rules rules) {
         getReplicas().forEach(replica -> replica.limitRulesVersion(rules.getVersion()));
     }

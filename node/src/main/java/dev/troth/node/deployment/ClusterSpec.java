@@ -43,7 +43,7 @@ public record ClusterSpec(
 
     /** Describes a cluster on loopback at the default base port. */
     public ClusterSpec(int organizationCount, List<Integer> replicaCounts) {
-        this(organizationCount, replicaCounts, DEFAULT_BASE_PORT, List.of(LOOPBACK_HOST), Rules.NEWEST);
+        this(organizationCount, replicaCounts, DEFAULT_BASE_PORT, List.of(LOOPBACK_HOST), Rules.DEFAULT);
     }
 
     public ClusterSpec withBasePort(int port) {

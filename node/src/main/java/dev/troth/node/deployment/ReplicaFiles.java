@@ -89,7 +89,10 @@ public final class ReplicaFiles {
 
     /** A limit above this release's newest version limits nothing. */
     public Rules getMaxRules() {
-        return config.getMaxRulesVersion() == 0 ? Rules.NEWEST : Rules.NEWEST.limitTo(config.getMaxRulesVersion());
+        return Rules.NEWEST.limitTo(
+                config.getMaxRulesVersion() == 0
+                        ? Math.max(Rules.DEFAULT.getVersion(), federation.getRulesVersion())
+                        : config.getMaxRulesVersion());
     }
 
     public Path getDataDirectory() {

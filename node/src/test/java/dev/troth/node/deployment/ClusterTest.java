@@ -106,7 +106,7 @@ class ClusterTest {
                 Cluster.create(directory, new ClusterSpec(3, List.of(3))).getFederation();
         List<Organization> organizations = federation.getOrganizationsList();
 
-        assertThat(Federations.assemble(federation.getId(), Rules.NEWEST, organizations.reversed()))
+        assertThat(Federations.assemble(federation.getId(), Rules.DEFAULT, organizations.reversed()))
                 .isEqualTo(federation);
         assertThatThrownBy(() -> Federations.assemble(
                         "grid", Rules.NEWEST, List.of(organizations.getFirst(), organizations.getFirst())))

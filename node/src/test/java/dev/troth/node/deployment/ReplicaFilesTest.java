@@ -91,7 +91,17 @@ class ReplicaFilesTest {
                 .isZero();
         assertThat(new ReplicaFiles(cluster.getDirectory().resolve("org-01/replica-3/node.json")).getMaxRules())
                 .isEqualTo(Rules.VERSION_1);
-        assertThat(openReplica("north").getMaxRules()).isEqualTo(Rules.NEWEST);
+    }
+
+    @Test
+    void allowsAnUnpinnedVersionOnlyIfTheFederationStartsWithIt() {
+        for (Rules rules : Rules.values()) {
+            ConfigFiles.writePublic(
+                    directory.resolve("federation.json"), Federations.assemble("hiraeth", rules, List.of(north)));
+
+            assertThat(openReplica("north").getMaxRules())
+                    .isEqualTo(rules == Rules.VERSION_6 ? Rules.VERSION_6 : Rules.VERSION_5);
+        }
     }
 
     @Test
