@@ -80,17 +80,25 @@ public final class RequestFactory {
     /** {@code startMillis} is the wall-clock time at which the workload starts. */
     public OpenRoundRequest createRoundRequest(int roundIndex, long startMillis) {
         PlannedRound round = workload.rounds().get(roundIndex);
-        return createRoundRequest(
+        OpenRoundRequest.Builder request = createRoundRequest(
                 Identifiers.getName(roundIds.get(roundIndex)),
                 round.targetKw(),
                 startMillis + round.deadlineNanos() / 1_000_000,
                 getStartMillis(round.windowIndex()));
+        if (round.cap() instanceof PlannedRound.Cap(long capKw, long maxKw, long standbyKw)) {
+            request.getTermsBuilder().setCapKw(capKw).setMaxKw(maxKw).setStandbyKw(standbyKw);
+        }
+        return request.build();
     }
 
     /** Returns a round that stays open for a day. The deadlines differ, so that the rounds never close together. */
     public OpenRoundRequest createLongLivedRoundRequest(int index) {
         return createRoundRequest(
-                prefix + "open" + index, 800_000, openRoundEndMillis - CLOSING_MILLIS - index, openRoundEndMillis);
+                        prefix + "open" + index,
+                        800_000,
+                        openRoundEndMillis - CLOSING_MILLIS - index,
+                        openRoundEndMillis)
+                .build();
     }
 
     public SubmitPledgeRequest createPledgeRequest(int pledgeIndex) {
@@ -107,6 +115,9 @@ public final class RequestFactory {
                             .addConditions(Condition.newBuilder()
                                     .setRequiresResource(resourceIds.get(pledge.neighborIndex())))));
         }
+        if (pledge.bid() instanceof PlannedPledge.Bid(int pricePerMwh, int minKw)) {
+            terms.setPricePerMwh(pricePerMwh).setMinKw(minKw).setStandby(true);
+        }
         return SubmitPledgeRequest.newBuilder()
                 .setRoundId(roundIds.get(pledge.roundIndex()))
                 .setName(prefix + "p" + pledgeIndex)
@@ -114,14 +125,14 @@ public final class RequestFactory {
                 .build();
     }
 
-    private OpenRoundRequest createRoundRequest(String name, long targetKw, long deadlineMillis, long startMillis) {
+    private OpenRoundRequest.Builder createRoundRequest(
+            String name, long targetKw, long deadlineMillis, long startMillis) {
         return OpenRoundRequest.newBuilder()
                 .setName(name)
                 .setTerms(RoundTerms.newBuilder()
                         .setTargetKw(targetKw)
                         .setDeadlineMillis(deadlineMillis)
-                        .setWindow(createWindow(startMillis)))
-                .build();
+                        .setWindow(createWindow(startMillis)));
     }
 
     private long getStartMillis(int windowIndex) {

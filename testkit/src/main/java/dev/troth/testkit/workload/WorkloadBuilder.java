@@ -94,7 +94,11 @@ final class WorkloadBuilder {
 
     /** A fifth of the rounds cannot reach their target. */
     double drawTargetRatio() {
-        return random.nextInt(5) == 0 ? UNREACHABLE_TARGET_RATIO : REACHABLE_TARGET_RATIO;
+        return drawTargetRatio(REACHABLE_TARGET_RATIO);
+    }
+
+    double drawTargetRatio(double reachableRatio) {
+        return random.nextInt(5) == 0 ? UNREACHABLE_TARGET_RATIO : reachableRatio;
     }
 
     /** Draws send times uniformly from {@code sendTimes}, and drops the pledges that fall outside {@code active}. */

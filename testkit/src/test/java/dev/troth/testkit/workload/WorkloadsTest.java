@@ -1,5 +1,8 @@
 package dev.troth.testkit.workload;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -10,7 +13,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadsTest {
     private static final Duration DURATION = Duration.ofSeconds(10);
@@ -61,6 +67,53 @@ class WorkloadsTest {
                 .hasSize(100)
                 .extracting(PlannedRound::deadlineNanos)
                 .containsOnly(workload.measureStartNanos() + DURATION.toNanos() / 2);
+    }
+
+    @Test
+    void eachGateIsFilledAfterThePreviousDeadline() {
+        Workload workload = new GateWorkload(3, 100, 1_000, false).create(createTraffic(500, true, 1), DURATION);
+
+        // A period has 4 s of preload, 1 s of warm-up and the duration.
+        long periodNanos = Duration.ofSeconds(15).toNanos();
+        assertThat(workload.rounds().stream()
+                        .filter(round -> round.group() == PlannedRound.Group.ALIGNED && workload.isMeasured(round))
+                        .collect(groupingBy(round -> round.deadlineNanos() / 1e9, counting())))
+                .isEqualTo(Map.of(10.0, 100L, 25.0, 100L, 40.0, 100L));
+        assertThat(workload.pledges()).allSatisfy(pledge -> {
+            PlannedRound round = workload.rounds().get(pledge.roundIndex());
+            assertThat(round.deadlineNanos() - pledge.sendNanos()).isBetween(1L, periodNanos);
+            assertThat(round.cap()).isNull();
+            assertThat(pledge.bid()).isNull();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gateResourcesHaveTheCapacityForAllOfTheirPledges(boolean grid) {
+        Workload workload = new GateWorkload(2, 5_000, 100_000, true).create(createTraffic(500, grid, 1), DURATION);
+
+        Map<List<Integer>, Long> kwByResourceAndWindow = workload.pledges().stream()
+                .collect(groupingBy(
+                        pledge -> List.of(
+                                pledge.resourceIndex(),
+                                workload.rounds().get(pledge.roundIndex()).windowIndex()),
+                        summingLong(PlannedPledge::kw)));
+        assertThat(workload.resources())
+                .allMatch(resource -> resource.capacityKwByWindow().isEmpty());
+        assertThat(kwByResourceAndWindow.entrySet())
+                .allMatch(entry -> entry.getValue()
+                        <= workload.resources().get(entry.getKey().getFirst()).capacityKw());
+    }
+
+    @Test
+    void marketTermsApplyToTheGateRoundsOnly() {
+        Workload workload = new GateWorkload(1, 100, 1_000, true).create(createTraffic(500, true, 1), DURATION);
+
+        assertThat(workload.rounds())
+                .allMatch(round -> (round.cap() != null) == (round.group() == PlannedRound.Group.ALIGNED));
+        assertThat(workload.pledges())
+                .allMatch(pledge -> (pledge.bid() != null)
+                        == (workload.rounds().get(pledge.roundIndex()).cap() != null));
     }
 
     @Test

@@ -111,6 +111,11 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
     abstract Workload createWorkload(Traffic traffic);
 
+    /** Returns whether the workload implies {@code --acknowledge}. */
+    boolean requiresAcknowledgements() {
+        return false;
+    }
+
     @Override
     public Integer call() throws IOException {
         if (directory != null) {
@@ -136,6 +141,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
         Evidence evidence = evidenceDirectory == null ? null : new Evidence(evidenceDirectory).create();
         requireInRange("--runs", runCount, 1, MAX_RUN_COUNT);
         Workload workload = createWorkload(createTraffic(cluster, 0));
+        senderOptions.acknowledgeEffects |= requiresAcknowledgements();
         LoadOptions options =
                 senderOptions.toLoadOptions(grid, runCount * workload.pledges().size());
         if (temporary) {
