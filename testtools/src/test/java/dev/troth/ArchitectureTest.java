@@ -101,6 +101,24 @@ class ArchitectureTest {
     }
 
     @Test
+    void homeAndOwnerShareOnlyMessages() {
+        slices().matching("dev.troth.core.(home|owner)..")
+                .should()
+                .notDependOnEachOther()
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheRoundsHostUsesLegacyRules() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("dev.troth.core.legacy..", "dev.troth.core.round")
+                .should()
+                .dependOnClassesThat(resideInAPackage("dev.troth.core.legacy.."))
+                .check(CLASSES);
+    }
+
+    @Test
     void coreIsPure() {
         forbidEnvironment("dev.troth.core..").check(CLASSES);
     }

@@ -17,6 +17,11 @@ public interface ClosingPledges {
 
     long getKw(int index);
 
+    /** Returns the kW that the pledge adds to the round's total. */
+    long getCountedKw(int index);
+
+    boolean isDeclined(int index);
+
     boolean isShared(int index);
 
     boolean isConditional(int index);
@@ -31,6 +36,10 @@ public interface ClosingPledges {
 
     /** The caller must not change the set. */
     BitSet getShared();
+
+    BitSet selectDeclined();
+
+    BitSet findOwners(BitSet pledges);
 
     BitSet selectByOwner(IntPredicate isSelectedOwner);
 

@@ -30,6 +30,13 @@ public interface ClosingRound {
 
     String getOrganizationId(int audienceIndex);
 
+    int getAudienceSize();
+
+    int getHomeIndex();
+
+    /** Returns whether the round has asked the owner for its votes before the deadline. */
+    boolean wasAskedEarly(int ownerIndex);
+
     /** Returns whether the round has started no attempt and is undecided. */
     boolean isOpen();
 

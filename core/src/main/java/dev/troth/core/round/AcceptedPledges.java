@@ -259,7 +259,8 @@ public final class AcceptedPledges implements ClosingPledges {
     }
 
     /** Returns what the pledge adds to the round's total: 0 for another product than the round's. */
-    long getCountedKw(int index) {
+    @Override
+    public long getCountedKw(int index) {
         PledgeChunk chunk = getChunk(index);
         return chunk.hasFlag(index % CAPACITY, PledgeChunk.COUNTED) ? chunk.getKw(index % CAPACITY) : 0;
     }
@@ -276,7 +277,8 @@ public final class AcceptedPledges implements ClosingPledges {
     }
 
     /** Returns whether the pledge was declined, or its effect has expired. */
-    boolean isDeclined(int index) {
+    @Override
+    public boolean isDeclined(int index) {
         return EffectResponses.isCancelling(getState(index).getEffectResponse());
     }
 
@@ -298,7 +300,8 @@ public final class AcceptedPledges implements ClosingPledges {
         return updateSummary().sharedCount;
     }
 
-    BitSet selectDeclined() {
+    @Override
+    public BitSet selectDeclined() {
         return PledgeSets.select(size, this::isDeclined);
     }
 
@@ -308,7 +311,8 @@ public final class AcceptedPledges implements ClosingPledges {
     }
 
     /** Returns the indexes in the audience of the organizations that made {@code pledges}. */
-    BitSet findOwners(BitSet pledges) {
+    @Override
+    public BitSet findOwners(BitSet pledges) {
         BitSet ownerIndexes = new BitSet();
         int remainingCount = audience.size();
         if (summary != null) {

@@ -3,8 +3,11 @@ package dev.troth.core.round;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.closing.DeliveryLimits;
 import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.Wait;
+import dev.troth.core.home.settlement.Activations;
+import dev.troth.core.home.settlement.Settlement;
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Feature;
@@ -45,7 +48,7 @@ final class DecidedEvaluation {
                 ? RetiredOwners.selectUnissuable(round, getSelection())
                 : new BitSet(0);
         if (settlement.isNoticeDue() || !unissuable.isEmpty()) {
-            return SettlementEvaluation.decideNotice(round, getSelection(), unissuable);
+            return Activations.decideNotice(round, getSelection(), unissuable);
         }
         if (!settlement.getDeferred().isEmpty()) {
             return decideActivation();
@@ -69,7 +72,7 @@ final class DecidedEvaluation {
             answering.stream().mapToObj(round.getAudience()::getOrganizationId).forEach(probes::requestProbe);
             return new Wait(nowMillis + PROBE_INTERVAL_MILLIS, filterOwners(applied, index -> !isFresh(index)));
         }
-        long endMillis = RoundTimers.getLatestWindowEndMillis(round);
+        long endMillis = DeliveryLimits.getLatestWindowEndMillis(round);
         return new Wait(nowMillis < endMillis ? endMillis : TimerQueue.NEVER, PledgeSets.subtract(applied, answering));
     }
 
@@ -97,7 +100,7 @@ final class DecidedEvaluation {
         if (activated.isEmpty()) {
             return null;
         }
-        return SettlementEvaluation.createActivation(activated, new BitSet()).toBuilder()
+        return Activations.createActivation(activated, new BitSet()).toBuilder()
                 .addAllFreshness(freshness.createEvidence(owners.stream()
                         .mapToObj(round.getAudience()::getOrganizationId)
                         .toList()))
@@ -112,13 +115,13 @@ final class DecidedEvaluation {
                         Objects.requireNonNull(round.findAssurance()).getExpired());
         BitSet holding =
                 getSelection().solve(PledgeSets.subtract(pledges.selectByOwner(supportingOwners::get), unsupportive));
-        return SettlementEvaluation.findActivatable(
+        return Activations.findActivatable(
                 round,
                 round.getRules(),
                 getSelection(),
                 holding,
                 unsupportive,
-                RoundTimers.isNearWindowEnd(round, round.getRules(), freshness.getTimeMillis()));
+                DeliveryLimits.isNearWindowEnd(round, round.getRules(), freshness.getTimeMillis()));
     }
 
     /** An Applied answers the Outcome as if that were a probe. Without one, an owner must be fresh since the decision. */
@@ -137,7 +140,7 @@ final class DecidedEvaluation {
 
     /** After the window, an activation only lets the effect expire and the round settle. */
     private boolean hasWindowEnded() {
-        return freshness.getTimeMillis() >= RoundTimers.getLatestWindowEndMillis(round);
+        return freshness.getTimeMillis() >= DeliveryLimits.getLatestWindowEndMillis(round);
     }
 
     private BitSet findCommittedOwners() {

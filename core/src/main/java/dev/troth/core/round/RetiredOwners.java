@@ -8,6 +8,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.home.settlement.Settlement;
 import dev.troth.proto.EffectReport;
 import dev.troth.proto.ParticipantRetired;
 import java.util.BitSet;

@@ -47,7 +47,7 @@ public final class RoundScheduler {
 
     /** Adds the round to those that need heartbeat blocks if {@code sign} is 1, and removes it if -1. */
     void countHeartbeat(RoundActor round, int sign) {
-        runningGraceCount += RoundTimers.needsHeartbeat(round, timerRules) ? sign : 0;
+        runningGraceCount += round.needsHeartbeat(timerRules) ? sign : 0;
     }
 
     void addDueNotice(RoundActor round) {

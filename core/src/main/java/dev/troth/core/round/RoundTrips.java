@@ -1,5 +1,6 @@
 package dev.troth.core.round;
 
+import dev.troth.core.closing.EarlyRequests;
 import dev.troth.proto.RoundTripsRow;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -12,7 +13,6 @@ import java.util.Map;
  * jitter. An answer is fresh for two round trips, so a longer lead leaves less time for a late block at the deadline.
  */
 final class RoundTrips {
-    static final int MAX_LEAD_MILLIS = 1_000;
     private static final int SAMPLE_COUNT = 16;
 
     /** Organizations at about the same distance are asked in one block. */
@@ -52,9 +52,9 @@ final class RoundTrips {
     void addSample(String peerId, long roundTripMillis) {
         Samples samples = samplesByPeer.computeIfAbsent(peerId, _ -> new Samples());
         System.arraycopy(samples.millis, 0, samples.millis, 1, SAMPLE_COUNT - 1);
-        samples.millis[0] = Math.clamp(roundTripMillis, 0, MAX_LEAD_MILLIS);
+        samples.millis[0] = Math.clamp(roundTripMillis, 0, EarlyRequests.MAX_LEAD_MILLIS);
         samples.count = Math.min(samples.count + 1, SAMPLE_COUNT);
-        int smallestMillis = MAX_LEAD_MILLIS;
+        int smallestMillis = EarlyRequests.MAX_LEAD_MILLIS;
         for (int index = 0; index < samples.count; index++) {
             smallestMillis = Math.min(smallestMillis, samples.millis[index]);
         }
@@ -88,6 +88,6 @@ final class RoundTrips {
     }
 
     private static int roundUp(int millis) {
-        return Math.min(Math.ceilDiv(millis, LEAD_STEP_MILLIS) * LEAD_STEP_MILLIS, MAX_LEAD_MILLIS);
+        return Math.min(Math.ceilDiv(millis, LEAD_STEP_MILLIS) * LEAD_STEP_MILLIS, EarlyRequests.MAX_LEAD_MILLIS);
     }
 }

@@ -5,6 +5,8 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.home.settlement.Settlement;
+import dev.troth.core.legacy.Confirmations;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;

@@ -2,6 +2,10 @@ package dev.troth.core.round;
 
 import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.Wait;
+import dev.troth.core.legacy.EarlyEvaluation;
+import dev.troth.core.legacy.Outcomes;
+import dev.troth.core.legacy.RoundEvaluation;
+import dev.troth.core.legacy.VoteTimers;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AbortReason;
@@ -23,12 +27,12 @@ enum VoteProtocol implements RoundProtocol {
         return new Wait(
                 round.isOpen()
                         ? EarlyEvaluation.getNextMillis(round, home.nowMillis(), home.leads())
-                        : RoundTimers.getNextEvaluationMillis(round, home.blockRules(), home.nowMillis()));
+                        : VoteTimers.getNextEvaluationMillis(round, home.blockRules(), home.nowMillis()));
     }
 
     @Override
     public long getDueMillis(RoundActor round, Rules blockRules) {
-        return RoundTimers.getDueMillis(round, blockRules);
+        return VoteTimers.getDueMillis(round, blockRules);
     }
 
     @Override

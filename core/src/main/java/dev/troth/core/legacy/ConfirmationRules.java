@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.Feature;
@@ -17,7 +17,7 @@ final class ConfirmationRules {
     private ConfirmationRules() {}
 
     /** Returns {@code pledges} without those of organizations that have not answered recently. */
-    static BitSet removeStale(RoundActor round, Rules blockRules, BitSet pledges, long nowMillis) {
+    static BitSet removeStale(VotingRound round, Rules blockRules, BitSet pledges, long nowMillis) {
         Confirmations confirmations = round.findConfirmations();
         return confirmations == null
                 ? pledges
@@ -25,7 +25,7 @@ final class ConfirmationRules {
     }
 
     /** Returns {@code pledges} without those of organizations that have let a Confirm time out. */
-    static BitSet removeSilent(RoundActor round, BitSet pledges) {
+    static BitSet removeSilent(VotingRound round, BitSet pledges) {
         Confirmations confirmations = round.findConfirmations();
         return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.getSilent());
     }
@@ -34,7 +34,7 @@ final class ConfirmationRules {
      * Returns whether the fresh organizations meet the target by themselves, and no pledge of theirs would be deferred
      * for a stale one. A capped round needs every organization, or staleness would change its merit order.
      */
-    static boolean isConfirmed(RoundActor round, Rules blockRules, BitSet carrying, long nowMillis) {
+    static boolean isConfirmed(VotingRound round, Rules blockRules, BitSet carrying, long nowMillis) {
         return isSufficient(round, carrying, removeStale(round, blockRules, carrying, nowMillis));
     }
 
@@ -42,13 +42,13 @@ final class ConfirmationRules {
      * Asks the owners of an unconfirmed {@code carrying}. While some owe an answer, it asks the others only if they would
      * be sufficient, and otherwise returns null.
      */
-    static @Nullable RoundEvent confirmCarrying(RoundActor round, BitSet carrying) {
+    static @Nullable RoundEvent confirmCarrying(VotingRound round, BitSet carrying) {
         BitSet answering = removeOwing(round, carrying);
         return isSufficient(round, carrying, answering) ? requestConfirmation(round, answering) : null;
     }
 
     /** Asks the owners of {@code pledges} that owe no answer, or returns null if all of those are fresh. */
-    static @Nullable RoundEvent confirmIfStale(RoundActor round, Rules blockRules, BitSet pledges, long nowMillis) {
+    static @Nullable RoundEvent confirmIfStale(VotingRound round, Rules blockRules, BitSet pledges, long nowMillis) {
         BitSet answering = removeOwing(round, pledges);
         return removeStale(round, blockRules, answering, nowMillis).equals(answering)
                 ? null
@@ -56,31 +56,31 @@ final class ConfirmationRules {
     }
 
     /** Keeps the answers of a precommitted round fresh while it waits for votes, so that its outcome need not defer. */
-    static @Nullable RoundEvent refreshAnswers(RoundActor round, Rules blockRules, long nowMillis) {
+    static @Nullable RoundEvent refreshAnswers(VotingRound round, Rules blockRules, long nowMillis) {
         Confirmations confirmations = round.findConfirmations();
-        if (confirmations == null || !RoundTimers.isRefreshPeriod(round, blockRules, nowMillis)) {
+        if (confirmations == null || !VoteTimers.isRefreshPeriod(round, blockRules, nowMillis)) {
             return null;
         }
-        long lastRefreshMillis = RoundTimers.getLastRefreshMillis(round);
+        long lastRefreshMillis = VoteTimers.getLastRefreshMillis(round);
         long freshUntilMillis = nowMillis >= lastRefreshMillis && confirmations.getRequestMillis() < lastRefreshMillis
-                ? Math.max(nowMillis, RoundTimers.getSharedVoteCutoffMillis(round, blockRules))
+                ? Math.max(nowMillis, VoteTimers.getSharedVoteCutoffMillis(round, blockRules))
                 : nowMillis;
         return confirmIfStale(round, blockRules, round.getVotes().getReady(), freshUntilMillis);
     }
 
     /** Returns {@code pledges} without those of organizations that owe a Confirmed. */
-    static BitSet removeOwing(RoundActor round, BitSet pledges) {
+    static BitSet removeOwing(VotingRound round, BitSet pledges) {
         Confirmations confirmations = round.findConfirmations();
         return confirmations == null ? pledges : removeOwners(round, pledges, confirmations.findOwing());
     }
 
-    static boolean meetsTargetWithoutOwing(RoundActor round) {
+    static boolean meetsTargetWithoutOwing(VotingRound round) {
         Closing closing = round.getClosing();
         BitSet answering = removeOwing(round, round.getVotes().getReady());
         return closing.meetsTarget(closing.getSolver().solve(answering));
     }
 
-    static boolean isAwaiting(RoundActor round) {
+    static boolean isAwaiting(VotingRound round) {
         Confirmations confirmations = round.findConfirmations();
         return confirmations != null && confirmations.isAwaiting();
     }
@@ -89,30 +89,30 @@ final class ConfirmationRules {
      * Asks the owners of {@code pledges}, the fresh ones too, because those would be stale by the time that the others
      * answer. None of them may owe an answer.
      */
-    static RoundEvent requestConfirmation(RoundActor round, BitSet pledges) {
+    static RoundEvent requestConfirmation(VotingRound round, BitSet pledges) {
         int homeIndex = round.getHomeIndex();
         ConfirmationRequested.Builder request = ConfirmationRequested.newBuilder();
         round.getPledges().findOwners(pledges).stream()
                 .filter(index -> index != homeIndex)
-                .mapToObj(round.getAudience()::getOrganizationId)
+                .mapToObj(round::getOrganizationId)
                 .forEach(request::addOrganizationIds);
         return RoundEvent.newBuilder().setConfirmationRequested(request).build();
     }
 
     static @Nullable RoundEvent decideTimeout(
-            RoundActor round, Rules blockRules, long nowMillis, long discontinuityMillis) {
-        if (nowMillis < RoundTimers.getConfirmationTimeoutMillis(round, blockRules)) {
+            VotingRound round, Rules blockRules, long nowMillis, long discontinuityMillis) {
+        if (nowMillis < VoteTimers.getConfirmationTimeoutMillis(round, blockRules)) {
             return null;
         }
         return blockRules.has(Feature.CONFIRMATION_GRACE)
-                        && discontinuityMillis > RoundTimers.getConfirmationStartMillis(round, blockRules)
+                        && discontinuityMillis > VoteTimers.getConfirmationStartMillis(round, blockRules)
                 ? RoundEvaluation.restartGrace(discontinuityMillis)
                 : RoundEvent.newBuilder()
                         .setConfirmationTimedOut(ConfirmationTimedOut.getDefaultInstance())
                         .build();
     }
 
-    private static boolean isSufficient(RoundActor round, BitSet carrying, BitSet subset) {
+    private static boolean isSufficient(VotingRound round, BitSet carrying, BitSet subset) {
         Closing closing = round.getClosing();
         return subset.equals(carrying)
                 || (round.getTerms().getCapKw() == 0
@@ -120,7 +120,7 @@ final class ConfirmationRules {
                         && closing.getSolver().solve(subset).equals(subset));
     }
 
-    private static BitSet removeOwners(RoundActor round, BitSet pledges, BitSet ownerIndexes) {
+    private static BitSet removeOwners(VotingRound round, BitSet pledges, BitSet ownerIndexes) {
         return ownerIndexes.isEmpty()
                 ? pledges
                 : PledgeSets.subtract(pledges, round.getPledges().selectByOwner(ownerIndexes::get));

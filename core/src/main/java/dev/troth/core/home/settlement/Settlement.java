@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.home.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.clearing.PledgeSets;
@@ -7,7 +7,7 @@ import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 
 /** What a decided round awaits from its participants, which it identifies by their indexes in the audience. */
-final class Settlement {
+public final class Settlement {
     private final int[] pledgeCounts;
     private final BitSet unapplied;
     private final BitSet deferred;
@@ -23,17 +23,17 @@ final class Settlement {
 
     private boolean noticeDue;
 
-    /** Starts to await an Applied from each organization that has one of {@code pledges}. */
-    Settlement(AcceptedPledges pledges, int audienceSize, BitSet deferred, ByteString outcomeHash) {
+    /** Starts to await an Applied from each organization whose element of {@code pledgeCounts} is positive. */
+    public Settlement(int[] pledgeCounts, int audienceSize, BitSet deferred, ByteString outcomeHash) {
         this.outcomeHash = outcomeHash;
         activating = new BitSet(0);
         lost = new BitSet(0);
-        pledgeCounts = pledges.countByOwner();
+        this.pledgeCounts = pledgeCounts;
         unapplied = PledgeSets.select(audienceSize, ownerIndex -> pledgeCounts[ownerIndex] > 0);
         this.deferred = deferred;
     }
 
-    Settlement(RoundRow row) {
+    public Settlement(RoundRow row) {
         pledgeCounts =
                 row.getPledgeCountsList().stream().mapToInt(Integer::intValue).toArray();
         unapplied = PledgeSets.decode(row.getUnapplied());
@@ -44,7 +44,7 @@ final class Settlement {
         noticeDue = row.getNoticeDue();
     }
 
-    void writeTo(RoundRow.Builder row) {
+    public void writeTo(RoundRow.Builder row) {
         for (int pledgeCount : pledgeCounts) {
             row.addPledgeCounts(pledgeCount);
         }
@@ -56,7 +56,7 @@ final class Settlement {
                 .setNoticeDue(noticeDue);
     }
 
-    void recordApplied(int ownerIndex) {
+    public void recordApplied(int ownerIndex) {
         unapplied.clear(ownerIndex);
         if (unapplied.isEmpty()) {
             outcomeHash = ByteString.EMPTY;
@@ -64,7 +64,7 @@ final class Settlement {
     }
 
     /** Stops awaiting {@code owners}, which have {@code pledges}. One that has not applied the outcome never counts as if it had. */
-    void removeOwners(BitSet owners, BitSet pledges) {
+    public void removeOwners(BitSet owners, BitSet pledges) {
         PledgeSets.intersect(owners, unapplied).stream().forEach(ownerIndex -> {
             pledgeCounts[ownerIndex] = 0;
             recordApplied(ownerIndex);
@@ -73,73 +73,73 @@ final class Settlement {
         activating.andNot(pledges);
     }
 
-    void recordActivated(BitSet indexes, boolean expectsAnswer) {
+    public void recordActivated(BitSet indexes, boolean expectsAnswer) {
         deferred.andNot(indexes);
         if (expectsAnswer) {
             activating.or(indexes);
         }
     }
 
-    void recordActivationApplied(BitSet indexes) {
+    public void recordActivationApplied(BitSet indexes) {
         activating.andNot(indexes);
     }
 
     /** Records that a committed pledge will not be delivered. */
-    void recordDeclined(int index) {
+    public void recordDeclined(int index) {
         deferred.clear(index);
         noticeDue = true;
     }
 
     /** A call changes the kW that remain, so a notice follows it. */
-    void recordCall(BitSet indexes) {
+    public void recordCall(BitSet indexes) {
         activating.or(indexes);
         noticeDue = true;
     }
 
-    void recordNotice(BitSet newlyLost) {
+    public void recordNotice(BitSet newlyLost) {
         lost.or(newlyLost);
         deferred.andNot(newlyLost);
         noticeDue = false;
     }
 
-    boolean isNoticeDue() {
+    public boolean isNoticeDue() {
         return noticeDue;
     }
 
-    ByteString getOutcomeHash() {
+    public ByteString getOutcomeHash() {
         return outcomeHash;
     }
 
     /** The caller must not change the set. */
-    BitSet getActivating() {
+    public BitSet getActivating() {
         return activating;
     }
 
     /** The caller must not change the set. */
-    BitSet getLost() {
+    public BitSet getLost() {
         return lost;
     }
 
-    int getPledgeCount(int ownerIndex) {
+    public int getPledgeCount(int ownerIndex) {
         return pledgeCounts[ownerIndex];
     }
 
-    boolean awaitsApplied(int ownerIndex) {
+    public boolean awaitsApplied(int ownerIndex) {
         return unapplied.get(ownerIndex);
     }
 
-    boolean hasApplied(int ownerIndex) {
+    public boolean hasApplied(int ownerIndex) {
         return pledgeCounts[ownerIndex] > 0 && !unapplied.get(ownerIndex);
     }
 
-    boolean isComplete() {
+    public boolean isComplete() {
         return unapplied.isEmpty()
                 && deferred.isEmpty()
                 && (activating.isEmpty() || Mutation.SETTLED_BEFORE_ACTIVATION.isActive());
     }
 
     /** Returns the indexes of the committed pledges that wait for Activate. The caller must not change the set. */
-    BitSet getDeferred() {
+    public BitSet getDeferred() {
         return deferred;
     }
 }

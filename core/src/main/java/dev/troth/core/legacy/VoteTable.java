@@ -1,6 +1,7 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.closing.ClosingPledges;
 import dev.troth.proto.ClosingRow;
 import dev.troth.proto.LocksReleased;
 import dev.troth.proto.TakenVote;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The votes of a round, from its first request on. A pledge is outstanding (ASKED or BUSY, which the home treats alike),
  * ready, taken, or otherwise idle. Votes are frozen at the decision. Callers must not change a returned set.
  */
-final class VoteTable {
-    private final AcceptedPledges pledges;
+public final class VoteTable {
+    private final ClosingPledges pledges;
     private final BitSet outstanding;
     private final BitSet ready;
 
@@ -39,7 +40,7 @@ final class VoteTable {
 
     private boolean contended;
 
-    VoteTable(AcceptedPledges pledges, ClosingRow row) {
+    VoteTable(ClosingPledges pledges, ClosingRow row) {
         this.pledges = pledges;
         outstanding = PledgeSets.decode(row.getOutstanding());
         ready = PledgeSets.decode(row.getReady());
@@ -113,7 +114,7 @@ final class VoteTable {
     }
 
     /** Forgets the request and the lock of a pledge. */
-    void removeVote(int index) {
+    public void removeVote(int index) {
         if (ready.get(index)) {
             ready.clear(index);
             readyKw -= pledges.getCountedKw(index);
@@ -122,7 +123,7 @@ final class VoteTable {
         recalled.clear(index);
     }
 
-    boolean wasAskedEarly(int ownerIndex) {
+    public boolean wasAskedEarly(int ownerIndex) {
         return askedEarly.get(ownerIndex);
     }
 
@@ -130,11 +131,11 @@ final class VoteTable {
         return !outstanding.get(index) && !ready.get(index) && findTakenVote(index) == null;
     }
 
-    boolean hasPrecommitted() {
+    public boolean hasPrecommitted() {
         return !precommitted.isEmpty();
     }
 
-    BitSet getOutstanding() {
+    public BitSet getOutstanding() {
         return outstanding;
     }
 

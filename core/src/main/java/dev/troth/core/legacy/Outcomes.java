@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CONDITION_UNMET;
@@ -10,6 +10,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.closing.ClosingPledges;
 import dev.troth.core.closing.OutcomeBuilder;
 import dev.troth.core.closing.PeerRules;
 import dev.troth.core.rules.Feature;
@@ -22,11 +23,16 @@ import dev.troth.proto.TakenVote;
 import java.util.BitSet;
 
 /** Computes an outcome from votes: one disposition for each accepted pledge, and which effects are deferred. */
-final class Outcomes {
+public final class Outcomes {
     private Outcomes() {}
 
     static RoundEvent finalizeRound(
-            RoundActor round, Rules blockRules, PeerRules peerRules, BitSet finalSet, BitSet carrying, long nowMillis) {
+            VotingRound round,
+            Rules blockRules,
+            PeerRules peerRules,
+            BitSet finalSet,
+            BitSet carrying,
+            long nowMillis) {
         Closing closing = round.getClosing();
         Selection selection = closing.getSolver().select(finalSet, carrying, blockRules);
         BitSet members = selection.getMembers();
@@ -55,7 +61,7 @@ final class Outcomes {
                 nowMillis);
     }
 
-    static RoundEvent abortRound(RoundActor round, AbortReason reason, long nowMillis) {
+    public static RoundEvent abortRound(VotingRound round, AbortReason reason, long nowMillis) {
         if (!round.hasClosing()) {
             return OutcomeBuilder.abortOpenRound(round, reason, nowMillis);
         }
@@ -80,8 +86,8 @@ final class Outcomes {
 
     /** Returns the members whose conditions rest on a stale organization or on a declined pledge. */
     private static BitSet findDeferred(
-            OutcomeBuilder outcome, RoundActor round, Rules blockRules, Selection selection, long nowMillis) {
-        AcceptedPledges pledges = round.getPledges();
+            OutcomeBuilder outcome, VotingRound round, Rules blockRules, Selection selection, long nowMillis) {
+        ClosingPledges pledges = round.getPledges();
         BitSet undeclined = round.hasPrecommitted()
                 ? PledgeSets.subtract(selection.getMembers(), pledges.selectDeclined())
                 : selection.getMembers();
@@ -97,7 +103,7 @@ final class Outcomes {
 
     /** Adds a pledge that no further vote could have committed. */
     private static void addImpossible(
-            OutcomeBuilder outcome, RoundActor round, int index, Disposition dispositionIfUnmet, BitSet holding) {
+            OutcomeBuilder outcome, VotingRound round, int index, Disposition dispositionIfUnmet, BitSet holding) {
         TakenVote taken = round.getVotes().findTakenVote(index);
         if (!round.getPledges().isActive(index)) {
             outcome.addInactive(index);

@@ -1,8 +1,11 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
+import dev.troth.core.closing.ClosingPledges;
+import dev.troth.core.closing.DeliveryLimits;
 import dev.troth.core.closing.PeerRules;
+import dev.troth.core.home.settlement.Activations;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundEvent;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class LostActivations {
     private LostActivations() {}
 
-    static boolean appliesTo(RoundActor round, Rules blockRules) {
+    static boolean appliesTo(VotingRound round, Rules blockRules) {
         return blockRules.has(Feature.LOST_ACTIVATIONS)
                 && !round.getRules().has(Feature.ANNOUNCED_DECLINES)
                 && !round.getPledges().selectDeclined().isEmpty();
@@ -28,27 +31,26 @@ final class LostActivations {
      * @param confirmed the pledges that an effect could rest on if none were declined
      */
     static @Nullable RoundEvent decideActivation(
-            RoundActor round,
+            VotingRound round,
             PeerRules peerRules,
             Selection selection,
             BitSet confirmed,
             BitSet activatable,
             long nowMillis) {
-        AcceptedPledges pledges = round.getPledges();
+        ClosingPledges pledges = round.getPledges();
         BitSet declined = pledges.selectDeclined();
         BitSet unsupported = PledgeSets.subtract(
                 activatable, PledgeSets.unite(declined, selection.solve(PledgeSets.subtract(confirmed, declined))));
         BitSet lost = PledgeSets.subtract(
                 unsupported, selection.solve(PledgeSets.subtract(selection.getMembers(), declined)));
         BitSet upgradedOwners = PledgeSets.select(
-                round.getAudience().size(),
-                index -> peerRules
-                        .getCommonRules(round.getAudience().getOrganizationId(index))
-                        .has(Feature.LOST_ACTIVATIONS));
+                round.getAudienceSize(),
+                index ->
+                        peerRules.getCommonRules(round.getOrganizationId(index)).has(Feature.LOST_ACTIVATIONS));
         lost.and(pledges.selectByOwner(upgradedOwners::get));
-        BitSet activated = nowMillis >= RoundTimers.getLatestWindowEndMillis(round)
+        BitSet activated = nowMillis >= DeliveryLimits.getLatestWindowEndMillis(round)
                 ? activatable
                 : PledgeSets.unite(PledgeSets.subtract(activatable, unsupported), lost);
-        return activated.isEmpty() ? null : SettlementEvaluation.createActivation(activated, lost);
+        return activated.isEmpty() ? null : Activations.createActivation(activated, lost);
     }
 }

@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The closing protocol: decides the events that follow from a round's state and the time. Messages only record votes;
  * the caller evaluates a round once for all the votes of a block, applying each event until there is none.
  */
-final class RoundEvaluation {
+public final class RoundEvaluation {
     /** Grace doubles with each attempt, up to this or the round's own grace, whichever is longer. */
     private static final long MAX_DOUBLED_GRACE_MILLIS = 600_000;
 
@@ -37,8 +37,8 @@ final class RoundEvaluation {
      * @param discontinuityMillis when the home's leader last changed or its block time last jumped
      * @param leads how long before the deadline the home asks each organization
      */
-    static @Nullable RoundEvent decideNextEvent(
-            RoundActor round,
+    public static @Nullable RoundEvent decideNextEvent(
+            VotingRound round,
             Rules blockRules,
             PeerRules peerRules,
             long nowMillis,
@@ -55,7 +55,7 @@ final class RoundEvaluation {
             return startAttempt(1, terms.getGraceMillis());
         }
         Closing closing = round.getClosing();
-        if (nowMillis >= RoundTimers.getExpiryMillis(round, blockRules)) {
+        if (nowMillis >= VoteTimers.getExpiryMillis(round, blockRules)) {
             return Outcomes.abortRound(round, ABORT_REASON_EXPIRED, nowMillis);
         }
         BitSet retries = closing.findRetries();
@@ -75,7 +75,7 @@ final class RoundEvaluation {
     }
 
     private static @Nullable RoundEvent decideDuringAttempt(
-            RoundActor round, Rules blockRules, PeerRules peerRules, long nowMillis, long discontinuityMillis) {
+            VotingRound round, Rules blockRules, PeerRules peerRules, long nowMillis, long discontinuityMillis) {
         Closing closing = round.getClosing();
         BitSet idle = closing.getIdle(blockRules);
         if (!idle.isEmpty()) {
@@ -83,7 +83,7 @@ final class RoundEvaluation {
         }
         if (!closing.isGraceElapsed()
                 && discontinuityMillis > closing.getGraceStartMillis()
-                && nowMillis >= RoundTimers.getVoteCutoffMillis(round, blockRules)) {
+                && nowMillis >= VoteTimers.getVoteCutoffMillis(round, blockRules)) {
             return restartGrace(discontinuityMillis);
         }
         RoundEvent finalization = tryFinalize(round, blockRules, peerRules, nowMillis);
@@ -120,15 +120,15 @@ final class RoundEvaluation {
      * be committed. Saying so lets the rounds that queue behind them proceed while this one still queues behind others.
      * A cap could drop a member, and an expiry could abort the round.
      */
-    private static @Nullable RoundEvent tryPrecommit(RoundActor round, Rules blockRules, long nowMillis) {
+    private static @Nullable RoundEvent tryPrecommit(VotingRound round, Rules blockRules, long nowMillis) {
         Closing closing = round.getClosing();
         RoundTerms terms = round.getTerms();
         if (!round.getVotes().isContended()
                 || !closing.readyMeetsTarget()
                 || terms.getCapKw() != 0
                 || terms.getDecideByMillis() != 0
-                || RoundTimers.isNearActivationLimit(round, blockRules, nowMillis)
-                || RoundTimers.isPastDeliveryLimit(round, blockRules, nowMillis)) {
+                || VoteTimers.isNearActivationLimit(round, blockRules, nowMillis)
+                || VoteTimers.isPastDeliveryLimit(round, blockRules, nowMillis)) {
             return null;
         }
         BitSet carrying = closing.solveSubset(getCarryingVotes(round));
@@ -146,16 +146,16 @@ final class RoundEvaluation {
     }
 
     private static @Nullable RoundEvent tryFinalize(
-            RoundActor round, Rules blockRules, PeerRules peerRules, long nowMillis) {
+            VotingRound round, Rules blockRules, PeerRules peerRules, long nowMillis) {
         Closing closing = round.getClosing();
-        boolean mayWait = !closing.isGraceElapsed() && nowMillis < RoundTimers.getVoteCutoffMillis(round, blockRules);
+        boolean mayWait = !closing.isGraceElapsed() && nowMillis < VoteTimers.getVoteCutoffMillis(round, blockRules);
         boolean mayWaitForLocks =
-                !closing.isGraceElapsed() && nowMillis < RoundTimers.getSharedVoteCutoffMillis(round, blockRules);
+                !closing.isGraceElapsed() && nowMillis < VoteTimers.getSharedVoteCutoffMillis(round, blockRules);
         if (!closing.readyMeetsTarget()
                 || (mayWait
                         ? closing.awaitsVote()
                         : mayWaitForLocks && closing.awaitsSharedOrOwnVote(round.getHomeIndex()))
-                || RoundTimers.isPastDeliveryLimit(round, blockRules, nowMillis)) {
+                || VoteTimers.isPastDeliveryLimit(round, blockRules, nowMillis)) {
             return null;
         }
         BitSet votes = getCarryingVotes(round);
@@ -169,7 +169,7 @@ final class RoundEvaluation {
         }
         // Only the first attempt is given up for this, or one agent's pledges could delay the round repeatedly.
         if (closing.getAttempt() == 1
-                && RoundTimers.canWaitUntil(round, nowMillis + computeNextGraceMillis(closing))
+                && VoteTimers.canWaitUntil(round, nowMillis + computeNextGraceMillis(closing))
                 && LockReassignment.findReassignment(round, blockRules) != null) {
             return parkRound();
         }
@@ -177,8 +177,8 @@ final class RoundEvaluation {
             return ConfirmationRules.confirmCarrying(round, carrying);
         }
         RoundEvent decision = Outcomes.finalizeRound(round, blockRules, peerRules, finalSet, carrying, nowMillis);
-        boolean isNearLimit = RoundTimers.isNearActivationLimit(round, blockRules, nowMillis);
-        boolean needsRefresh = RoundTimers.isRefreshPeriod(round, blockRules, nowMillis)
+        boolean isNearLimit = VoteTimers.isNearActivationLimit(round, blockRules, nowMillis);
+        boolean needsRefresh = VoteTimers.isRefreshPeriod(round, blockRules, nowMillis)
                 && !ConfirmationRules.removeStale(round, blockRules, carrying, nowMillis)
                         .equals(carrying);
         return decision.getDecided().getDispositions().getDetailsList().stream()
@@ -189,20 +189,20 @@ final class RoundEvaluation {
     }
 
     /** Returns the READY pledges that may carry the target. After a precommit, silence only defers effects. */
-    private static BitSet getCarryingVotes(RoundActor round) {
+    private static BitSet getCarryingVotes(VotingRound round) {
         BitSet ready = round.getVotes().getReady();
         return round.hasPrecommitted() ? ready : ConfirmationRules.removeSilent(round, ready);
     }
 
-    private static boolean needsConfirmation(RoundActor round, Rules blockRules, BitSet carrying, long nowMillis) {
+    private static boolean needsConfirmation(VotingRound round, Rules blockRules, BitSet carrying, long nowMillis) {
         return !round.hasPrecommitted() && !ConfirmationRules.isConfirmed(round, blockRules, carrying, nowMillis);
     }
 
-    private static @Nullable RoundEvent decideWhileParked(RoundActor round, Rules blockRules, long nowMillis) {
+    private static @Nullable RoundEvent decideWhileParked(VotingRound round, Rules blockRules, long nowMillis) {
         Closing closing = round.getClosing();
         BitSet available = ConfirmationRules.removeSilent(
                 round, PledgeSets.unite(round.getVotes().getReady(), closing.getIdle(blockRules)));
-        if (!RoundTimers.isPastDeliveryLimit(round, blockRules, nowMillis)
+        if (!VoteTimers.isPastDeliveryLimit(round, blockRules, nowMillis)
                 && closing.meetsTarget(available)
                 && closing.meetsTarget(closing.getSolver().solve(available))) {
             LockReassignment reassignment = LockReassignment.findReassignment(round, blockRules);
@@ -216,7 +216,7 @@ final class RoundEvaluation {
         RoundEvent release = releaseLocks(round.getVotes().getReady(), /* requeue= */ false);
         if (release != null
                 || round.getVotes().findRetryable().isEmpty()
-                || RoundTimers.isPastDeliveryLimit(round, blockRules, nowMillis)) {
+                || VoteTimers.isPastDeliveryLimit(round, blockRules, nowMillis)) {
             return release;
         }
         BitSet retries =

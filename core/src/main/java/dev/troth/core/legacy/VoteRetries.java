@@ -1,6 +1,7 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.closing.ClosingPledges;
 import dev.troth.proto.TakenVote;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,13 +16,13 @@ import java.util.stream.Collectors;
  * locks made TAKEN is retried until it has been first in line, so two that require each other and do not fit together cannot alternate forever.
  */
 final class VoteRetries {
-    private final AcceptedPledges pledges;
+    private final ClosingPledges pledges;
     private final VoteTable votes;
 
     /** A cache by pledge index, because reading a resource id parses the offer. */
     private final Map<Integer, String> resourceIds = new HashMap<>();
 
-    VoteRetries(AcceptedPledges pledges, VoteTable votes) {
+    VoteRetries(ClosingPledges pledges, VoteTable votes) {
         this.pledges = pledges;
         this.votes = votes;
     }

@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.Feature;
@@ -14,7 +14,7 @@ import java.util.List;
  * How recently each organization has answered a round, by the home's clock alone. An answer shows that its sender was
  * there after the request was sent, so its age counts from the request. Organizations are indexes into the audience.
  */
-final class Confirmations {
+public final class Confirmations {
     /** Without it, a delay of one block would make the answers of nearby organizations stale. */
     private static final long MIN_BOUND_MILLIS = 100;
 
@@ -29,7 +29,7 @@ final class Confirmations {
     /** Also the request time of a message that answers no request. */
     private static final long UNANSWERED = 0;
 
-    private final Audience audience;
+    private final VotingRound round;
     private final int homeIndex;
 
     /** When the home sent the latest request that each organization has answered. */
@@ -49,12 +49,12 @@ final class Confirmations {
     private long requestMillis;
     private int requestCount;
 
-    Confirmations(Audience audience, int homeIndex, ConfirmationsRow row) {
-        this.audience = audience;
+    Confirmations(VotingRound round, int homeIndex, ConfirmationsRow row) {
+        this.round = round;
         this.homeIndex = homeIndex;
-        answeredRequestMillis = new long[audience.size()];
-        roundTripMillis = new long[audience.size()];
-        shortestRoundTripMillis = new long[audience.size()];
+        answeredRequestMillis = new long[round.getAudienceSize()];
+        roundTripMillis = new long[round.getAudienceSize()];
+        shortestRoundTripMillis = new long[round.getAudienceSize()];
         for (ConfirmationRow answer : row.getAnswersList()) {
             answeredRequestMillis[answer.getOrganizationIndex()] = answer.getRequestMillis();
             roundTripMillis[answer.getOrganizationIndex()] = answer.getRoundTripMillis();
@@ -70,7 +70,7 @@ final class Confirmations {
 
     /** An Applied answers the Outcome, which the home sent at {@code decidedAtMillis}. */
     void applyEvent(RoundEvent event, Rules blockRules, long decidedAtMillis, long nowMillis) {
-        int senderIndex = audience.findIndex(event.getCause().getSender());
+        int senderIndex = round.findAudienceIndex(event.getCause().getSender());
         switch (event.getKindCase()) {
             case VOTES_RECEIVED ->
                 recordAnswer(senderIndex, event.getVotesReceived().getRequestTimeMillis(), blockRules, nowMillis);
@@ -99,15 +99,15 @@ final class Confirmations {
         return !awaited.isEmpty();
     }
 
-    boolean owesAnswer(int index) {
+    public boolean owesAnswer(int index) {
         return awaited.get(index) || silent.get(index);
     }
 
-    boolean hasAnswered(int index) {
+    public boolean hasAnswered(int index) {
         return answeredRequestMillis[index] != UNANSWERED;
     }
 
-    long getRequestMillis() {
+    public long getRequestMillis() {
         return requestMillis;
     }
 
@@ -174,7 +174,7 @@ final class Confirmations {
 
     private void recordRequest(List<String> organizationIds, long nowMillis) {
         for (String id : organizationIds) {
-            awaited.set(audience.findIndex(id));
+            awaited.set(round.findAudienceIndex(id));
             requestMillis = nowMillis;
         }
     }

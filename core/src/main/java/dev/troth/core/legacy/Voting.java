@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
@@ -8,8 +8,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a round's state that exists from its first request until no effect is deferred. */
-final class Voting {
-    private final RoundActor round;
+public final class Voting {
+    private final VotingRound round;
     private final VoteTable votes;
 
     /** Present if the round needs fresh confirmation. */
@@ -18,18 +18,18 @@ final class Voting {
     /** Present from the first attempt on. */
     private @Nullable Closing closing;
 
-    Voting(RoundActor round, ClosingRow row) {
+    public Voting(VotingRound round, ClosingRow row) {
         this.round = round;
         votes = new VoteTable(round.getPledges(), row);
         confirmations = round.getRules().has(Feature.FRESH_CONFIRMATION)
                         && round.getTerms().getConfirmFirmPledges()
-                ? new Confirmations(round.getAudience(), round.getHomeIndex(), row.getConfirmations())
+                ? new Confirmations(round, round.getHomeIndex(), row.getConfirmations())
                 : null;
         closing = row.getAttempt() > 0 ? createClosing(row) : null;
     }
 
     /** Takes every event of the round, and ignores those that do not concern it. */
-    void applyEvent(RoundEvent event, Rules blockRules, long timeMillis) {
+    public void applyEvent(RoundEvent event, Rules blockRules, long timeMillis) {
         if (confirmations != null) {
             confirmations.applyEvent(
                     event,
@@ -41,7 +41,7 @@ final class Voting {
             case ASKED_EARLY -> {
                 event.getAskedEarly()
                         .getOrganizationIdsList()
-                        .forEach(id -> votes.markAskedEarly(round.getAudience().findIndex(id)));
+                        .forEach(id -> votes.markAskedEarly(round.findAudienceIndex(id)));
                 event.getAskedEarly().getNumbersList().forEach(number -> votes.markOutstanding(number - 1));
             }
             case ATTEMPT_STARTED -> {
@@ -64,7 +64,7 @@ final class Voting {
     }
 
     /** Applies a decline that precedes the decision, and returns whether the pledge stays in the round. */
-    boolean applyDecline(int index) {
+    public boolean applyDecline(int index) {
         if (closing == null) {
             votes.removeVote(index);
             return false;
@@ -72,24 +72,24 @@ final class Voting {
         return closing.applyDecline(index);
     }
 
-    VoteTable getVotes() {
+    public VoteTable getVotes() {
         return votes;
     }
 
     @Nullable
-    Confirmations findConfirmations() {
+    public Confirmations findConfirmations() {
         return confirmations;
     }
 
-    boolean hasClosing() {
+    public boolean hasClosing() {
         return closing != null;
     }
 
-    Closing getClosing() {
+    public Closing getClosing() {
         return Objects.requireNonNull(closing);
     }
 
-    ClosingRow toRow() {
+    public ClosingRow toRow() {
         ClosingRow.Builder row = votes.toRow();
         if (closing != null) {
             closing.writeTo(row);

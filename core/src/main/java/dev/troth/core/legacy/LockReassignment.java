@@ -1,4 +1,4 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LockReassignment(BitSet locks, BitSet retries) {
     /** Assumes that each IDLE pledge votes READY. Returns null unless the round meets its target and gains a pledge. */
-    static @Nullable LockReassignment findReassignment(RoundActor round, Rules blockRules) {
+    static @Nullable LockReassignment findReassignment(VotingRound round, Rules blockRules) {
         VoteTable votes = round.getVotes();
         if (round.hasPrecommitted() || votes.findRetryable().isEmpty()) {
             return null;

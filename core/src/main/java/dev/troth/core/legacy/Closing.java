@@ -1,7 +1,8 @@
-package dev.troth.core.round;
+package dev.troth.core.legacy;
 
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.closing.ClosingPledges;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.AttemptStarted;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The attempt of a round whose deadline has passed, and the pledge sets that follow from its votes. Callers must not
  * change a returned set.
  */
-final class Closing {
+public final class Closing {
     private final RoundTerms terms;
-    private final AcceptedPledges pledges;
+    private final ClosingPledges pledges;
     private final VoteTable votes;
     private final VoteRetries retries;
     private final Solver solver;
@@ -37,7 +38,7 @@ final class Closing {
 
     private int takenCountOfPossible;
 
-    Closing(RoundTerms terms, Rules rules, AcceptedPledges pledges, VoteTable votes, ClosingRow row) {
+    Closing(RoundTerms terms, Rules rules, ClosingPledges pledges, VoteTable votes, ClosingRow row) {
         this.terms = terms;
         this.pledges = pledges;
         this.votes = votes;
@@ -81,7 +82,7 @@ final class Closing {
      * Returns whether {@link RoundEvaluation} may have an event now that {@code added} were added. Each participant votes
      * separately, and most votes lead to none, so they must not cost an evaluation each.
      */
-    boolean mayProgressAfter(Votes added) {
+    public boolean mayProgressAfter(Votes added) {
         return parked
                 || added.getIdleCount() > 0
                 || added.getTakenCount() > 0
@@ -89,7 +90,7 @@ final class Closing {
     }
 
     /** Returns whether any vote may let the round ask for a pledge or release a lock. */
-    boolean hasPostponedRequests() {
+    public boolean hasPostponedRequests() {
         return !findUnasked().isEmpty() || !findUnusableLocks().isEmpty();
     }
 
@@ -127,7 +128,7 @@ final class Closing {
         return retries;
     }
 
-    Solver getSolver() {
+    public Solver getSolver() {
         return solver;
     }
 
@@ -135,7 +136,7 @@ final class Closing {
      * A firm pledge is held already, so its vote only shows that its organization is there. An early Confirm asks the
      * same, and until that is answered the organization is not fresh.
      */
-    boolean needsPrepare(int index) {
+    public boolean needsPrepare(int index) {
         return !firm.get(index)
                 || ((!terms.hasConfirmFirmPledges() || terms.getConfirmFirmPledges())
                         && !(attempt == 1 && votes.wasAskedEarly(pledges.getOwnerIndex(index))));
@@ -172,7 +173,7 @@ final class Closing {
     }
 
     /** Returns the largest set that can still be committed. */
-    BitSet getPossible() {
+    public BitSet getPossible() {
         if (possible == null || takenCountOfPossible != votes.getTakenCount()) {
             possible = solver.solve(votes.removeTaken(active));
             takenCountOfPossible = votes.getTakenCount();
@@ -238,7 +239,7 @@ final class Closing {
         return attempt;
     }
 
-    long getGraceMillis() {
+    public long getGraceMillis() {
         return graceMillis;
     }
 
