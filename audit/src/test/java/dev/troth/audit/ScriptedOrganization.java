@@ -18,6 +18,7 @@ import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.BlockProofs;
 import dev.troth.ledger.stream.Slices;
+import dev.troth.ledger.stream.StreamHeads;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
@@ -209,7 +210,8 @@ public final class ScriptedOrganization {
         List<Slice> slices = new ArrayList<>();
         List<OutgoingBatch> earlierBatches = new ArrayList<>();
         for (ArchivedBlock block : blocks) {
-            for (OutgoingBatch batch : block.getOutgoingList()) {
+            for (List<OutgoingBatch> batches : StreamHeads.groupByReceiver(block.getOutgoingList())) {
+                OutgoingBatch batch = batches.getLast();
                 if (batch.getReceiver().equals(receiver) && batch.getFirstSequence() >= firstSequence) {
                     long endSequence =
                             batch.getFirstSequence() + batch.getBatch().getMessageSizesCount();
@@ -218,7 +220,7 @@ public final class ScriptedOrganization {
                         slices.add(Slices.build(id, earlierBatches, receiver, block, keyHistory));
                         earlierBatches.clear();
                     } else {
-                        earlierBatches.add(batch);
+                        earlierBatches.addAll(batches);
                     }
                 }
             }

@@ -21,7 +21,9 @@ import dev.troth.proto.Slice;
 import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -88,13 +90,39 @@ public final class TestOrganization {
 
     public ArchivedBlock appendBlock(
             Block inputs, String receiver, List<String> roundNames, UnaryOperator<BlockHeader.Builder> editHeader) {
+        var outgoing = new OutgoingMessages(
+                receiver, outbox.getSentCount(receiver), createMessages(roundNames), blocks.size(), true);
+        return appendMessages(inputs, List.of(outgoing), roundNames, editHeader);
+    }
+
+    /** Appends a block that sends each receiver, ascending, its shared batch and then one message with its id as name. */
+    public ArchivedBlock sendShared(Map<String, PackedBytes> sharedByReceiver) {
+        List<OutgoingMessages> outgoing = new ArrayList<>();
+        new TreeMap<>(sharedByReceiver)
+                .forEach((receiver, shared) -> outgoing.add(new OutgoingMessages(
+                        receiver,
+                        outbox.getSentCount(receiver),
+                        List.of(
+                                new OutgoingMessages.Batch(shared, true),
+                                new OutgoingMessages.Batch(createMessages(List.of(receiver)), false)),
+                        outgoing.size(),
+                        true)));
+        return appendMessages(Block.getDefaultInstance(), outgoing, List.of(), UnaryOperator.identity());
+    }
+
+    public static PackedBytes createMessages(List<String> roundNames) {
+        return PackedBytes.copyOf(
+                roundNames.stream().map(TestOrganization::createMessage).toList());
+    }
+
+    private ArchivedBlock appendMessages(
+            Block inputs,
+            List<OutgoingMessages> outgoing,
+            List<String> roundNames,
+            UnaryOperator<BlockHeader.Builder> editHeader) {
         ByteString saltSeed = ByteString.copyFromUtf8(Long.toString(random.nextLong()));
         ByteString blockBytes = inputs.toBuilder().setSaltSeed(saltSeed).build().toByteString();
-        List<ByteString> messages =
-                roundNames.stream().map(TestOrganization::createMessage).toList();
-        var outgoing = new OutgoingMessages(
-                receiver, outbox.getSentCount(receiver), PackedBytes.copyOf(messages), blocks.size(), true);
-        Outbox.Extension extension = outbox.append(List.of(outgoing), saltSeed);
+        Outbox.Extension extension = outbox.append(outgoing, saltSeed);
         outbox = extension.getOutbox();
         EventRuns.Builder runs = EventRuns.newBuilder();
         roundNames.forEach(name -> runs.addRunsBuilder().setActorId(name).addRoundBuilder());
@@ -131,7 +159,7 @@ public final class TestOrganization {
     /** Returns the slice of the blocks from {@code firstHeight} to {@code lastHeight}, inclusive. */
     public Slice buildSlice(String receiver, int firstHeight, int lastHeight) {
         List<OutgoingBatch> earlierBatches = blocks.subList(firstHeight - 1, lastHeight - 1).stream()
-                .map(block -> block.getOutgoing(0))
+                .flatMap(block -> block.getOutgoingList().stream())
                 .filter(batch -> batch.getReceiver().equals(receiver))
                 .toList();
         return Slices.build(id, earlierBatches, receiver, blocks.get(lastHeight - 1), keyHistory);

@@ -106,7 +106,8 @@ final class OneLogAudit {
             return false;
         }
         for (long height = sender.end().getHeight(); sequence > slice.getFirstSequence(); height--) {
-            for (OutgoingBatch sent : sender.readBlock().apply(height).getOutgoingList()) {
+            for (OutgoingBatch sent :
+                    sender.readBlock().apply(height).getOutgoingList().reversed()) {
                 if (sent.getReceiver().equals(slice.getReceiver())) {
                     sequence = sent.getFirstSequence();
                     if (!sent.getBatch().equals(batchesBySequence.get(sequence))) {

@@ -79,7 +79,7 @@ public final class SealedBlock {
         return chainState;
     }
 
-    /** Returns one batch per receiver, ascending. */
+    /** Returns the batches, ascending by receiver, and those of one receiver in stream order. */
     public List<OutgoingBatch> getOutgoing() {
         return outgoing.getHeads().getBatches();
     }

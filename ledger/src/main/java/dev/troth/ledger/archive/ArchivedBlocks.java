@@ -21,8 +21,8 @@ public final class ArchivedBlocks {
     private ArchivedBlocks() {}
 
     /**
-     * Checks that {@code header} covers the block's inputs, events and outgoing messages. No header covers {@code urgent}
-     * or {@code rejected_slice_indexes}; a replay checks those.
+     * Checks that {@code header} covers the block's inputs, events and outgoing messages. No header covers {@code urgent},
+     * {@code shared_number} or {@code rejected_slice_indexes}; a replay checks those.
      *
      * @param header the result of verifying the block's certificate
      */
@@ -34,8 +34,12 @@ public final class ArchivedBlocks {
                 header.getEventsRoot(),
                 "events_root",
                 header);
+        SharedBatchCopies copies = new SharedBatchCopies();
         for (OutgoingBatch outgoing : archived.getOutgoingList()) {
-            checkHash(computeMessagesRoot(outgoing.getBatch()), outgoing.getMessagesRoot(), "messages_root", header);
+            if (!copies.isCopy(outgoing)) {
+                checkHash(
+                        computeMessagesRoot(outgoing.getBatch()), outgoing.getMessagesRoot(), "messages_root", header);
+            }
         }
         checkHash(
                 new StreamHeads(archived.getOutgoingList()).getRoot(), header.getStreamsRoot(), "streams_root", header);

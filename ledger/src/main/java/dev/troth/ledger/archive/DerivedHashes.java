@@ -44,8 +44,16 @@ final class DerivedHashes {
         ByteString saltSeed = Protobufs.parse(Block.parser(), stripped.getBlock(), "the block")
                 .getSaltSeed();
         ArchivedBlock.Builder block = stripped.toBuilder();
+        String receiver = null;
+        int index = 0;
         for (OutgoingBatch.Builder outgoing : block.getOutgoingBuilderList()) {
-            outgoing.getBatchBuilder().setSaltSeed(StreamHashes.deriveBatchSeed(saltSeed, outgoing.getReceiver()));
+            index = outgoing.getReceiver().equals(receiver) ? index + 1 : 0;
+            receiver = outgoing.getReceiver();
+            outgoing.getBatchBuilder()
+                    .setSaltSeed(
+                            outgoing.getSharedNumber() == 0
+                                    ? StreamHashes.derivePrivateSeed(saltSeed, receiver, index)
+                                    : StreamHashes.deriveSharedSeed(saltSeed, outgoing.getSharedNumber()));
             outgoing.setMessagesRoot(ArchivedBlocks.computeMessagesRoot(outgoing.getBatch()));
         }
         BlockHeader header = Certificates.parseHeader(stripped.getCertificate());

@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * The uncompressed content of a record: one length-delimited field per block, whose number says whether the block is
- * whole or lacks its {@link DerivedHashes}.
+ * whole or lacks its {@link DerivedHashes}. Either kind lacks its {@link SharedBatchCopies}.
  */
 final class RecordPayload {
     private static final int WHOLE_BLOCK_FIELD = 1;
@@ -39,9 +39,9 @@ final class RecordPayload {
                 ArchivedBlock stripped =
                         block.getSerializedSize() <= MAX_STRIPPED_BLOCK_SIZE ? DerivedHashes.strip(block) : null;
                 if (stripped == null) {
-                    fields.writeMessage(WHOLE_BLOCK_FIELD, block);
+                    fields.writeMessage(WHOLE_BLOCK_FIELD, SharedBatchCopies.strip(block));
                 } else {
-                    fields.writeMessage(STRIPPED_BLOCK_FIELD, stripped);
+                    fields.writeMessage(STRIPPED_BLOCK_FIELD, SharedBatchCopies.strip(stripped));
                 }
             }
         } catch (IOException e) {
@@ -59,7 +59,8 @@ final class RecordPayload {
                 fields.skipField(fields.readTag());
             }
             int field = WireFormat.getTagFieldNumber(fields.readTag());
-            ArchivedBlock block = Protobufs.parse(ArchivedBlock.parser(), fields.readBytes(), "the block");
+            ArchivedBlock block =
+                    SharedBatchCopies.restore(Protobufs.parse(ArchivedBlock.parser(), fields.readBytes(), "the block"));
             return field == STRIPPED_BLOCK_FIELD ? DerivedHashes.restore(block) : block;
         } catch (IOException e) {
             throw new VerificationException("the record has no block at index " + index, e);

@@ -18,7 +18,9 @@ public enum HashDomain {
     ROUND_OUTCOME(0x0D),
     ROUND_SALT(0x0E),
     STATE_ENTRY(0x0F),
-    STATE_SUM(0x10);
+    STATE_SUM(0x10),
+    NUMBERED_BATCH_SEED(0x11),
+    EARLIER_BATCHES(0x12);
 
     final byte tag;
 

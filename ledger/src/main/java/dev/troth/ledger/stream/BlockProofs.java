@@ -58,7 +58,7 @@ public final class BlockProofs {
             Certificate certificate,
             Function<String, List<Certificate>> keyHistoryOfOrganization) {
         BlockProofs proofs = new BlockProofs(accepted, keyHistoryOfOrganization);
-        proofs.addSentBatch(getSignerId(certificate), outgoing.getHeads(), outgoing.ownBatch, certificate);
+        proofs.addSentBatches(getSignerId(certificate), outgoing.getHeads(), outgoing.ownBatches, certificate);
         return proofs;
     }
 
@@ -69,7 +69,7 @@ public final class BlockProofs {
                 .map(slice -> new HashedSlice(slice, null))
                 .toList();
         BlockProofs proofs = new BlockProofs(accepted, keyHistoryOfOrganization);
-        proofs.addSentBatch(
+        proofs.addSentBatches(
                 getSignerId(archived.getCertificate()),
                 new StreamHeads(archived.getOutgoingList()),
                 null,
@@ -81,7 +81,7 @@ public final class BlockProofs {
     public static BlockProofs fromSentBatch(
             ArchivedBlock archived, String receiver, Function<String, List<Certificate>> keyHistoryOfOrganization) {
         BlockProofs proofs = new BlockProofs(List.of(), keyHistoryOfOrganization);
-        proofs.addSentBatch(receiver, new StreamHeads(archived.getOutgoingList()), null, archived.getCertificate());
+        proofs.addSentBatches(receiver, new StreamHeads(archived.getOutgoingList()), null, archived.getCertificate());
         return proofs;
     }
 
@@ -102,12 +102,12 @@ public final class BlockProofs {
                 .build();
     }
 
-    private void addSentBatch(
-            String receiver, StreamHeads heads, @Nullable HashedBatch hashed, Certificate certificate) {
-        if (heads.findBatch(receiver) >= 0) {
+    private void addSentBatches(
+            String receiver, StreamHeads heads, @Nullable List<HashedBatch> hashed, Certificate certificate) {
+        if (heads.findStream(receiver) >= 0) {
             Slice slice = Slices.build(
                     getSignerId(certificate), List.of(), receiver, heads, certificate, getKeyHistory(certificate));
-            slices.add(new HashedSlice(slice, hashed == null ? null : List.of(hashed)));
+            slices.add(new HashedSlice(slice, hashed));
         }
     }
 

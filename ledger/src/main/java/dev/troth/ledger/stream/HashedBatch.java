@@ -22,7 +22,10 @@ record HashedBatch(
         StreamHead start,
         StreamHead end) {
     static HashedBatch compute(StreamHead start, MessageBatch batch, PackedBytes messages) {
-        MerkleTree tree = new LeafHasher(batch.getSaltSeed()).buildTree(messages);
+        return create(start, batch, messages, new LeafHasher(batch.getSaltSeed()).buildTree(messages));
+    }
+
+    static HashedBatch create(StreamHead start, MessageBatch batch, PackedBytes messages, MerkleTree tree) {
         BatchDigest digest = StreamHashes.createDigest(batch, tree.getRoot());
         return new HashedBatch(batch, messages, tree, digest, start, StreamHashes.extend(start, digest));
     }

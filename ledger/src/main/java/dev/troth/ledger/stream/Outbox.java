@@ -2,15 +2,15 @@ package dev.troth.ledger.stream;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.hash.Hashes;
-import dev.troth.proto.MessageBatch;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamHead;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The heads of an organization's outgoing streams. The batches themselves are in the archive. Immutable. */
 public final class Outbox {
@@ -18,12 +18,12 @@ public final class Outbox {
     public static final class Extension {
         private final Outbox outbox;
         private final StreamHeads heads;
-        final @Nullable HashedBatch ownBatch;
+        final List<HashedBatch> ownBatches;
 
-        private Extension(Outbox outbox, StreamHeads heads, @Nullable HashedBatch ownBatch) {
+        private Extension(Outbox outbox, StreamHeads heads, List<HashedBatch> ownBatches) {
             this.outbox = outbox;
             this.heads = heads;
-            this.ownBatch = ownBatch;
+            this.ownBatches = ownBatches;
         }
 
         /** Returns the outbox after the block. */
@@ -63,45 +63,63 @@ public final class Outbox {
         return getHead(receiver).getChainHash();
     }
 
-    /** Appends one batch for each element of {@code outgoing}, which is ascending by receiver. */
+    /** Appends the batches of each element of {@code outgoing}, which is ascending by receiver. */
     public Extension append(List<OutgoingMessages> outgoing, ByteString blockSaltSeed) {
         SortedMap<String, StreamHead> nextHeads = outgoing.isEmpty() ? heads : new TreeMap<>(heads);
         List<OutgoingBatch> batches = new ArrayList<>(outgoing.size());
-        HashedBatch ownBatch = null;
+        // Equal messages of two audiences must not share their salts.
+        IdentityHashMap<PackedBytes, SaltedBatch> sharedBatches = new IdentityHashMap<>(0);
+        List<HashedBatch> ownBatches = new ArrayList<>(1);
         String previousReceiver = "";
         for (OutgoingMessages messages : outgoing) {
             String receiver = messages.receiver();
             StreamHead head = getHead(receiver);
-            if (receiver.compareTo(previousReceiver) <= 0
-                    || messages.firstSequence() != head.getMessageCount()
-                    || messages.messages().isEmpty()) {
-                throw new InvariantViolation("the batch for receiver=" + receiver + " after receiver="
-                        + previousReceiver
-                        + " has firstSequence=" + messages.firstSequence() + " and messageCount="
-                        + messages.messages().size() + ", and the stream has sentCount=" + head.getMessageCount());
+            checkMessages(messages, previousReceiver, head);
+            for (int index = 0; index < messages.batches().size(); index++) {
+                OutgoingMessages.Batch batch = messages.batches().get(index);
+                SaltedBatch salted = batch.isShared()
+                        ? sharedBatches.computeIfAbsent(
+                                batch.messages(),
+                                shared -> SaltedBatch.createShared(shared, blockSaltSeed, sharedBatches.size() + 1))
+                        : SaltedBatch.createPrivate(batch.messages(), blockSaltSeed, receiver, index);
+                HashedBatch hashed = salted.appendTo(head, messages.acknowledgedCount());
+                batches.add(createOutgoing(hashed, messages.urgent(), salted.sharedNumber()));
+                head = hashed.end();
+                if (receiver.equals(organizationId)) {
+                    ownBatches.add(hashed);
+                }
             }
-            HashedBatch hashed = HashedBatch.compute(
-                    head,
-                    Batches.setMessages(MessageBatch.newBuilder(), messages.messages())
-                            .setSaltSeed(StreamHashes.deriveBatchSeed(blockSaltSeed, receiver))
-                            .setAcknowledgedCount(messages.acknowledgedCount())
-                            .build(),
-                    messages.messages());
-            batches.add(OutgoingBatch.newBuilder()
-                    .setReceiver(receiver)
-                    .setFirstSequence(head.getMessageCount())
-                    .setPreviousHash(head.getChainHash())
-                    .setBatch(hashed.batch())
-                    .setUrgent(messages.urgent())
-                    .setMessagesRoot(hashed.tree().getRoot())
-                    .build());
-            nextHeads.put(receiver, hashed.end());
-            if (receiver.equals(organizationId)) {
-                ownBatch = hashed;
-            }
+            nextHeads.put(receiver, head);
             previousReceiver = receiver;
         }
-        return new Extension(new Outbox(organizationId, nextHeads), new StreamHeads(batches), ownBatch);
+        return new Extension(new Outbox(organizationId, nextHeads), new StreamHeads(batches), ownBatches);
+    }
+
+    private static void checkMessages(OutgoingMessages messages, String previousReceiver, StreamHead head) {
+        if (messages.receiver().compareTo(previousReceiver) <= 0
+                || messages.firstSequence() != head.getMessageCount()
+                || messages.batches().isEmpty()
+                || messages.batches().stream()
+                        .anyMatch(batch -> batch.messages().isEmpty())) {
+            throw new InvariantViolation("the batches for receiver=" + messages.receiver() + " after receiver="
+                    + previousReceiver + " have firstSequence=" + messages.firstSequence() + " and messageCounts="
+                    + messages.batches().stream()
+                            .map(batch -> batch.messages().size())
+                            .toList()
+                    + ", and the stream has sentCount=" + head.getMessageCount());
+        }
+    }
+
+    private static OutgoingBatch createOutgoing(HashedBatch hashed, boolean urgent, int sharedNumber) {
+        return OutgoingBatch.newBuilder()
+                .setReceiver(hashed.start().getReceiver())
+                .setFirstSequence(hashed.start().getMessageCount())
+                .setPreviousHash(hashed.start().getChainHash())
+                .setBatch(hashed.batch())
+                .setUrgent(urgent)
+                .setMessagesRoot(hashed.tree().getRoot())
+                .setSharedNumber(sharedNumber)
+                .build();
     }
 
     private StreamHead getHead(String receiver) {

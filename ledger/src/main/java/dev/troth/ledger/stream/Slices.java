@@ -22,11 +22,11 @@ public final class Slices {
     private Slices() {}
 
     /**
-     * Returns the slice that ends with {@code lastBlock}'s batch for {@code receiver}. A slice must not extend past the
+     * Returns the slice that ends with {@code lastBlock}'s batches for {@code receiver}. A slice must not extend past the
      * last block of the key epoch in which it starts. Each receipt lists the batches from its own to the end of the
      * slice, so a slice should have at most a few hundred.
      *
-     * @param earlierBatches the batches that directly precede that one, in stream order
+     * @param earlierBatches the batches that directly precede those, in stream order
      * @param keyHistory the certificate that ends each key epoch of {@code sender}, from epoch 0
      */
     public static Slice build(
@@ -52,12 +52,12 @@ public final class Slices {
             StreamHeads lastHeads,
             Certificate lastCertificate,
             List<Certificate> keyHistory) {
-        int index = lastHeads.findBatch(receiver);
+        int index = lastHeads.findStream(receiver);
         if (index < 0) {
             throw new InvariantViolation("the last block of a slice has no batch for receiver=" + receiver);
         }
         List<OutgoingBatch> batches = new ArrayList<>(earlierBatches);
-        batches.add(lastHeads.getBatches().get(index));
+        batches.addAll(lastHeads.getStreams().get(index));
         long sequence = batches.getFirst().getFirstSequence();
         Slice.Builder slice = Slice.newBuilder()
                 .setSender(sender)

@@ -11,19 +11,30 @@ import dev.troth.proto.BlockHeader;
 import dev.troth.proto.MerkleProof;
 import dev.troth.proto.MessageBatch;
 import dev.troth.proto.StreamHead;
+import java.util.List;
 
 /** The hashes that tie a batch to its stream, and a stream to a block header. */
 public final class StreamHashes {
     private StreamHashes() {}
 
-    /** A receiver learns this seed, so it must disclose neither the block's seed nor that of another receiver. */
-    public static ByteString deriveBatchSeed(ByteString blockSaltSeed, String receiver) {
-        return Hasher.getThreadInstance()
-                .begin(HashDomain.BATCH_SEED)
-                .putWithLength(blockSaltSeed)
-                .put(ByteString.copyFromUtf8(receiver))
-                .finish()
-                .substring(0, LeafHasher.SALT_SIZE);
+    /**
+     * A receiver learns this seed, so it must disclose neither the block's seed nor that of another batch.
+     *
+     * @param index of the batch among the block's batches for {@code receiver}
+     */
+    public static ByteString derivePrivateSeed(ByteString blockSaltSeed, String receiver, int index) {
+        Hasher hasher = Hasher.getThreadInstance()
+                .begin(index == 0 ? HashDomain.BATCH_SEED : HashDomain.NUMBERED_BATCH_SEED)
+                .putWithLength(blockSaltSeed);
+        if (index > 0) {
+            hasher.putInt(index);
+        }
+        return hasher.put(ByteString.copyFromUtf8(receiver)).finish().substring(0, LeafHasher.SALT_SIZE);
+    }
+
+    /** No receiver has an empty id, and {@code sharedNumber} is positive, so no private batch has this seed. */
+    public static ByteString deriveSharedSeed(ByteString blockSaltSeed, int sharedNumber) {
+        return derivePrivateSeed(blockSaltSeed, "", sharedNumber);
     }
 
     static BatchDigest createDigest(MessageBatch batch, ByteString messagesRoot) {
@@ -63,6 +74,14 @@ public final class StreamHashes {
                 .put(head.getChainHash())
                 .put(head.getReceiverBytes())
                 .finish();
+    }
+
+    /** Returns the leaf that follows the heads if a stream has several batches. It keeps a block from lacking one. */
+    static ByteString hashEarlierBatches(List<StreamHead> ends) {
+        List<ByteString> hashes = ends.stream().map(StreamHashes::hashHead).toList();
+        Hasher hasher = Hasher.getThreadInstance().begin(HashDomain.EARLIER_BATCHES);
+        hashes.forEach(hasher::put);
+        return hasher.finish();
     }
 
     static void verifyHead(StreamHead head, MerkleProof proof, BlockHeader header) throws VerificationException {

@@ -67,7 +67,7 @@ final class BacklogReader {
             for (int position = 0; position < entries.size() && !isCancelled.getAsBoolean(); position++) {
                 long height = entries.get(position).height();
                 ArchivedBlock block = history.readBlock(height);
-                boolean isFull = !slice.add(height, findBatch(block, height, receiver));
+                boolean isFull = !slice.add(height, findBatches(block, height, receiver));
                 // A slice cannot end with a linked certificate.
                 if (block.getCertificate().getLaterHeadersCount() > 0) {
                     if (position == entries.size() - 1) {
@@ -86,9 +86,9 @@ final class BacklogReader {
         return Optional.empty();
     }
 
-    private static OutgoingBatch findBatch(ArchivedBlock block, long height, String receiver) {
-        return block.getOutgoingList().stream()
-                .filter(batch -> batch.getReceiver().equals(receiver))
+    private static List<OutgoingBatch> findBatches(ArchivedBlock block, long height, String receiver) {
+        return StreamHeads.groupByReceiver(block.getOutgoingList()).stream()
+                .filter(batches -> batches.getFirst().getReceiver().equals(receiver))
                 .findFirst()
                 .orElseThrow(() -> new InvariantViolation(
                         "the stream index lists height=" + height + ", which has no batch for receiver=" + receiver));

@@ -354,10 +354,10 @@ public final class PeerStreams implements Projection {
         rollbackDetector.onCertified(state, certificate);
         context.getRetirements().applyEvents(block.output().events());
         context.setChainState(state);
-        for (OutgoingBatch batch : heads.getBatches()) {
-            if (!batch.getReceiver().equals(context.getOrganizationId())) {
-                index.add(state.getHeight(), batch);
-                statuses.recordBatch(batch);
+        for (List<OutgoingBatch> batches : heads.getStreams()) {
+            if (!batches.getFirst().getReceiver().equals(context.getOrganizationId())) {
+                index.add(state.getHeight(), batches);
+                batches.forEach(statuses::recordBatch);
             }
         }
         boolean isUrgent = announcements.isUrgent(block.output());

@@ -20,27 +20,26 @@ final class RecentBatches {
 
     private record CachedBlock(long height, StreamHeads heads, Certificate certificate, long byteCount) {}
 
-    private record CachedBatch(CachedBlock block, OutgoingBatch batch) {}
+    private record CachedBatches(CachedBlock block, List<OutgoingBatch> batches) {}
 
     private final ArrayDeque<CachedBlock> blocks = new ArrayDeque<>();
     /** By receiver, then by first sequence. Each stream's batches are consecutive. */
-    private final Map<String, NavigableMap<Long, CachedBatch>> streams = new HashMap<>();
+    private final Map<String, NavigableMap<Long, CachedBatches>> streams = new HashMap<>();
 
     private final Map<String, Long> urgentEndSequences = new HashMap<>();
     private long byteCount;
 
     /** Adds the block that produced {@code state}. {@code isUrgent} makes all of its batches urgent. */
     void add(ChainState state, StreamHeads heads, Certificate certificate, boolean isUrgent) {
-        long blockBytes = heads.getBatches().stream()
-                .mapToLong(RecentBatches::estimateBytes)
-                .sum();
+        long blockBytes = estimateBytes(heads.getBatches());
         var block = new CachedBlock(state.getHeight(), heads, certificate, blockBytes + BATCH_OVERHEAD_BYTES);
         blocks.addLast(block);
         byteCount += block.byteCount();
-        for (OutgoingBatch batch : heads.getBatches()) {
-            getStream(batch.getReceiver()).put(batch.getFirstSequence(), new CachedBatch(block, batch));
-            if (isUrgent || batch.getUrgent()) {
-                urgentEndSequences.put(batch.getReceiver(), getEndSequence(batch));
+        for (List<OutgoingBatch> batches : heads.getStreams()) {
+            OutgoingBatch first = batches.getFirst();
+            getStream(first.getReceiver()).put(first.getFirstSequence(), new CachedBatches(block, batches));
+            if (isUrgent || first.getUrgent()) {
+                urgentEndSequences.put(first.getReceiver(), getEndSequence(batches.getLast()));
             }
         }
         while (!blocks.isEmpty() && (byteCount > MAX_BYTES || isAcknowledged(blocks.getFirst(), state))) {
@@ -66,16 +65,16 @@ final class RecentBatches {
 
     /** Returns the slice that starts at {@code sequence}, or null if building it needs the archive. */
     SliceBuilder.@Nullable EncodedSlice buildSlice(ChainState state, String receiver, long sequence) {
-        NavigableMap<Long, CachedBatch> stream = getStream(receiver);
-        CachedBatch last = stream.get(sequence);
+        NavigableMap<Long, CachedBatches> stream = getStream(receiver);
+        CachedBatches last = stream.get(sequence);
         boolean needsKeyHistory = sequence == 0 && !state.getEpochEndHeights().isEmpty();
         if (last == null || needsKeyHistory) {
             return null;
         }
         var slice = new SliceBuilder(state);
-        for (CachedBatch cached : stream.tailMap(sequence).values()) {
+        for (CachedBatches cached : stream.tailMap(sequence).values()) {
             last = cached;
-            if (!slice.add(cached.block().height(), cached.batch())) {
+            if (!slice.add(cached.block().height(), cached.batches())) {
                 break;
             }
         }
@@ -85,7 +84,7 @@ final class RecentBatches {
                 : slice.build(last.block().heads(), last.block().certificate(), List.of());
     }
 
-    private NavigableMap<Long, CachedBatch> getStream(String receiver) {
+    private NavigableMap<Long, CachedBatches> getStream(String receiver) {
         return streams.computeIfAbsent(receiver, _ -> new TreeMap<>());
     }
 
@@ -103,7 +102,15 @@ final class RecentBatches {
         return batch.getFirstSequence() + batch.getBatch().getMessageSizesCount();
     }
 
-    private static long estimateBytes(OutgoingBatch batch) {
-        return (long) batch.getSerializedSize() + BATCH_OVERHEAD_BYTES;
+    /** The copies of a shared batch have their messages in common. */
+    private static long estimateBytes(List<OutgoingBatch> batches) {
+        long bytes = 0;
+        int sharedCount = 0;
+        for (OutgoingBatch batch : batches) {
+            boolean isCopy = batch.getSharedNumber() != 0 && batch.getSharedNumber() <= sharedCount;
+            bytes += BATCH_OVERHEAD_BYTES + (isCopy ? 0L : batch.getSerializedSize());
+            sharedCount = Math.max(sharedCount, batch.getSharedNumber());
+        }
+        return bytes;
     }
 }

@@ -17,7 +17,7 @@ final class SliceBuilder {
     /** A receipt lists every batch from its own to the end of its slice, so this limit bounds a receipt's size. */
     static final int MAX_BATCH_COUNT = 128;
 
-    /** A slice is the unit of fair sharing in the receiver's blocks. One batch may be larger: it cannot be split. */
+    /** A slice is the unit of fair sharing in the receiver's blocks. One block's batches may be larger: they cannot be split. */
     private static final int TARGET_BYTES = 256 << 10;
 
     /** A serialized slice, and the sequence number that follows its last message. */
@@ -26,6 +26,9 @@ final class SliceBuilder {
     private final ChainState state;
     private final List<OutgoingBatch> batches = new ArrayList<>();
     private long byteCount;
+
+    /** The index in {@link #batches} of the last block's first batch. */
+    private int lastBlockIndex;
 
     /** {@code state} must be at least as recent as every batch that is added. */
     SliceBuilder(ChainState state) {
@@ -39,10 +42,13 @@ final class SliceBuilder {
         return fits ? Slices.join(first, second) : null;
     }
 
-    /** Adds the batch of the block at {@code height}, and returns whether the slice can take another. */
-    boolean add(long height, OutgoingBatch batch) {
-        batches.add(batch);
-        byteCount += batch.getSerializedSize();
+    /** Adds the stream's batches of the block at {@code height}, and returns whether the slice can take more. */
+    boolean add(long height, List<OutgoingBatch> blockBatches) {
+        lastBlockIndex = batches.size();
+        for (OutgoingBatch batch : blockBatches) {
+            batches.add(batch);
+            byteCount += batch.getSerializedSize();
+        }
         return byteCount < TARGET_BYTES
                 && batches.size() < MAX_BATCH_COUNT
                 && Collections.binarySearch(state.getEpochEndHeights(), height) < 0;
@@ -52,7 +58,7 @@ final class SliceBuilder {
     EncodedSlice build(StreamHeads heads, Certificate certificate, List<Certificate> keyHistory) {
         Slice slice = Slices.build(
                 state.getOrganizationId(),
-                batches.subList(0, batches.size() - 1),
+                batches.subList(0, lastBlockIndex),
                 batches.getLast().getReceiver(),
                 heads,
                 certificate,

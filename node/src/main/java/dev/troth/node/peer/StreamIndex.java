@@ -51,11 +51,13 @@ final class StreamIndex {
         loadRowKeys();
     }
 
-    synchronized void add(long height, OutgoingBatch batch) {
-        streams.computeIfAbsent(batch.getReceiver(), _ -> new IndexedStream())
+    /** Adds one entry for the batches that the block at {@code height} adds to one stream. */
+    synchronized void add(long height, List<OutgoingBatch> batches) {
+        long firstSequence = batches.getFirst().getFirstSequence();
+        int messageCount = Math.toIntExact(RecentBatches.getEndSequence(batches.getLast()) - firstSequence);
+        streams.computeIfAbsent(batches.getFirst().getReceiver(), _ -> new IndexedStream())
                 .unstoredEntries
-                .addLast(new Entry(
-                        height, batch.getFirstSequence(), batch.getBatch().getMessageSizesCount()));
+                .addLast(new Entry(height, firstSequence, messageCount));
     }
 
     /** Captures the changes up to the checkpoint block at {@code height}, whose acknowledgements {@code inbox} holds. */

@@ -92,8 +92,9 @@ final class StreamServer {
     void onCertified(ChainState state, StreamHeads heads, Certificate certificate, boolean isUrgent) {
         this.state = state;
         recent.add(state, heads, certificate, isUrgent);
-        for (OutgoingBatch batch : heads.getBatches()) {
-            for (Session session : sessionsByReceiver.getOrDefault(batch.getReceiver(), List.of())) {
+        for (List<OutgoingBatch> batches : heads.getStreams()) {
+            for (Session session :
+                    sessionsByReceiver.getOrDefault(batches.getFirst().getReceiver(), List.of())) {
                 if (session.idleMillis <= SUSPENSION_DELAY_MILLIS) {
                     session.stream.onBatchCertified();
                 }

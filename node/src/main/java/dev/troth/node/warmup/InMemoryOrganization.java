@@ -161,7 +161,8 @@ final class InMemoryOrganization {
     /** Returns a slice for each receiver whose batch in {@code block} is urgent, and holds the other batches. */
     List<Slice> buildSlices(CertifiedBlock block) {
         List<Slice> slices = new ArrayList<>();
-        for (OutgoingBatch batch : block.sealed().getOutgoing()) {
+        for (List<OutgoingBatch> batches : block.sealed().getStreamHeads().getStreams()) {
+            OutgoingBatch batch = batches.getLast();
             String receiver = batch.getReceiver();
             if (!receiver.equals(id)) {
                 Slice slice = Slices.build(

@@ -146,7 +146,8 @@ final class RecordedOrganization {
 
     private List<Slice> buildSlices(SealedBlock sealed, Certificate certificate, boolean sendAllBatches) {
         List<Slice> slices = new ArrayList<>();
-        for (OutgoingBatch batch : sealed.getOutgoing()) {
+        for (List<OutgoingBatch> batches : sealed.getStreamHeads().getStreams()) {
+            OutgoingBatch batch = batches.getLast();
             String receiver = batch.getReceiver();
             if (receiver.equals(id)) {
                 continue;
@@ -156,7 +157,7 @@ final class RecordedOrganization {
                 slices.add(Slices.build(id, unsent, receiver, sealed.getStreamHeads(), certificate, List.of()));
                 unsent.clear();
             } else {
-                unsent.add(batch);
+                unsent.addAll(batches);
             }
         }
         return slices;

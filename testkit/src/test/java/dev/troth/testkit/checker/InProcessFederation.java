@@ -182,7 +182,8 @@ final class InProcessFederation {
         ArchivedBlock archived = sealed.toArchived(certificate.build());
         node.sealedBlocks.add(sealed);
         node.blocks.add(archived);
-        for (OutgoingBatch batch : archived.getOutgoingList()) {
+        for (List<OutgoingBatch> batches : sealed.getStreamHeads().getStreams()) {
+            OutgoingBatch batch = batches.getLast();
             if (!batch.getReceiver().equals(organizationId)) {
                 nodes.get(batch.getReceiver())
                         .inbound
