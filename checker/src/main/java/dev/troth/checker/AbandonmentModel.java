@@ -1,6 +1,5 @@
 package dev.troth.checker;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.LossReport;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
@@ -26,8 +25,7 @@ final class AbandonmentModel {
     private final List<ReceivedReport> reports = new ArrayList<>(0);
 
     /** Requires that {@code round} has applied {@code event}. */
-    void applyEvent(Participation round, ParticipationEvent event, BlockContext block, Violations violations)
-            throws InvalidProtocolBufferException {
+    void applyEvent(Participation round, ParticipationEvent event, BlockContext block, Violations violations) {
         switch (event.getKindCase()) {
             case OUTCOME_APPLIED -> lastRequestOrOutcomeMillis = block.getTimeMillis();
             case OUTCOME_REQUESTED_BY -> {
@@ -59,7 +57,7 @@ final class AbandonmentModel {
         return ids;
     }
 
-    private void addReports(String roundId, long sequence, BlockContext block) throws InvalidProtocolBufferException {
+    private void addReports(String roundId, long sequence, BlockContext block) {
         for (BlockContext.Message message : block.listReceived()) {
             LossReport report = message.body().getLossReport();
             if (message.sequence() == sequence

@@ -48,14 +48,20 @@ final class AgreementChecker {
     }
 
     void check() {
-        federation.getRounds().parallelStream().forEach(this::checkRound);
-        for (OrganizationModel organization : federation.organizations().values()) {
-            organization.participations.values().parallelStream()
-                    .forEach(participation -> checkParticipation(organization.id, participation));
-            organization.escrow.pledgesByName.entrySet().parallelStream()
-                    .forEach(entry -> checkLocalPledge(organization.id, entry.getKey(), entry.getValue()));
-            organization.escrow.streamGrants().forEach(grant -> checkGrant(organization.id, grant));
-        }
+        federation.rounds().parallelStream().forEach(this::checkRound);
+        federation.organizations().values().parallelStream().forEach(this::checkOrganization);
+    }
+
+    private void checkOrganization(OrganizationModel organization) {
+        federation.listParticipations(organization).parallelStream()
+                .forEach(participation -> checkParticipation(organization.id, participation));
+        List<LocalPledge> pledges = federation.listPledges(organization);
+        pledges.parallelStream().forEach(pledge -> checkLocalPledge(organization.id, pledge.name, pledge));
+        pledges.stream()
+                .map(pledge -> pledge.claim)
+                .filter(claim -> claim != null && claim.resource.grants.contains(claim))
+                .distinct()
+                .forEach(grant -> checkGrant(organization.id, grant));
     }
 
     private boolean isDue(RoundModel round) {

@@ -6,7 +6,6 @@ import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNSPECIFIED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.DeclineCause;
 import dev.troth.proto.StreamMessage;
 
@@ -15,8 +14,7 @@ final class AutomaticDeclines {
     private AutomaticDeclines() {}
 
     static void checkCause(
-            Participation round, LocalPledge pledge, DeclineCause cause, BlockContext block, Violations violations)
-            throws InvalidProtocolBufferException {
+            Participation round, LocalPledge pledge, DeclineCause cause, BlockContext block, Violations violations) {
         boolean isDue = switch (cause) {
             case DECLINE_CAUSE_UNSPECIFIED -> true;
             case DECLINE_CAUSE_STAND_DOWN -> block.getTimeMillis() >= round.standDownMillis;
@@ -59,7 +57,7 @@ final class AutomaticDeclines {
             Participation round, LocalPledge pledge, OrganizationModel owner, long timeMillis, Violations violations) {
         long dueMillis = Math.min(round.standDownMillis, getTimeoutMillis(round, pledge));
         // An outage until the window's end excuses the owner only before rules version 5.
-        Long blockMillis = owner.blockTimesMillis.ceiling(dueMillis);
+        Long blockMillis = owner.log.findBlockMillisFrom(dueMillis);
         boolean isRequired = isRequiredAfterOutage(round.standDownMillis, pledge, owner, timeMillis)
                 || isRequiredAfterOutage(getTimeoutMillis(round, pledge), pledge, owner, timeMillis);
         if (pledge.isCommitted()
@@ -74,10 +72,10 @@ final class AutomaticDeclines {
     /** Returns whether {@code dueMillis} is before the window's end, and a block of rules version 5 reached it by {@code timeMillis}. */
     private static boolean isRequiredAfterOutage(
             long dueMillis, LocalPledge pledge, OrganizationModel owner, long timeMillis) {
-        Long blockMillis = owner.blockTimesMillis.ceiling(dueMillis);
+        Long blockMillis = owner.log.findBlockMillisFrom(dueMillis);
         return dueMillis < pledge.window.getEndMillis()
                 && blockMillis != null
-                && blockMillis > owner.version5Millis
+                && blockMillis > owner.log.getVersion5Millis()
                 && blockMillis <= timeMillis;
     }
 

@@ -1,16 +1,10 @@
 package dev.troth.checker;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.ledger.stream.Batches;
-import dev.troth.proto.ArchivedBlock;
+import dev.troth.checker.DecodedBlock.Batch;
 import dev.troth.proto.Block;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.CommandBatch;
 import dev.troth.proto.GrantRequest;
-import dev.troth.proto.MessageBatch;
-import dev.troth.proto.OutgoingBatch;
-import dev.troth.proto.Slice;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
@@ -21,14 +15,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The block that holds the event under check. It parses the block's messages only if a check asks for them. */
+/** The block that holds the event under check. */
 final class BlockContext {
     private static final long DEFAULT_TIMER_WORK = 10_000;
 
     /** {@code peerId} is the sender of a received message, and the receiver of a sent one. */
     record Message(String peerId, long sequence, StreamMessage body) {}
-
-    private record Batch(String peerId, long firstSequence, List<ByteString> messages) {}
 
     private record Instruction(String roundId, StreamMessage.KindCase kind, int number) {}
 
@@ -46,37 +38,33 @@ final class BlockContext {
 
     private final BlockHeader header;
     private final List<Batch> receivedBatches = new ArrayList<>();
-    private final List<Batch> sentBatches = new ArrayList<>();
-    private @Nullable List<Message> received;
-    private @Nullable List<Message> sent;
+    private final List<Message> received;
+    private final List<Message> sent;
     private @Nullable Set<Instruction> instructions;
     private @Nullable Set<Request> requests;
     private @Nullable Set<String> decidedRoundIds;
 
     /** Advances {@code receivedCounts}, the cursor of each sender's stream, past the messages that the block delivers. */
-    BlockContext(BlockHeader header, ArchivedBlock block, Map<String, Long> receivedCounts, RetirementModel retirements)
-            throws InvalidProtocolBufferException {
-        this.header = header;
+    BlockContext(DecodedBlock block, Map<String, Long> receivedCounts, RetirementModel retirements) {
+        this.header = block.header();
         this.retirements = retirements;
-        Block inputs = Block.parseFrom(block.getBlock());
+        Block inputs = block.inputs();
         leaderTerm = inputs.getLeaderTerm();
         commandBatches = inputs.getCommandBatchesList();
         behindStall = inputs.getBehindStall();
         timerWork = inputs.getTimerWork() == 0 ? DEFAULT_TIMER_WORK : Integer.toUnsignedLong(inputs.getTimerWork());
-        List<Slice> slices = inputs.getSlicesList();
-        for (int index = 0; index < slices.size(); index++) {
-            if (!block.getRejectedSliceIndexesList().contains(index)) {
-                addSlice(slices.get(index), receivedCounts);
+        for (Batch batch : block.incoming()) {
+            if (batch.endSequence() > receivedCounts.getOrDefault(batch.peerId(), 0L)) {
+                receivedCounts.put(batch.peerId(), batch.endSequence());
+                receivedBatches.add(batch);
             }
         }
         receivedBatches.removeIf(batch -> retirements.retiredMillis.containsKey(batch.peerId()));
-        for (OutgoingBatch outgoing : block.getOutgoingList()) {
-            sentBatches.add(new Batch(
-                    outgoing.getReceiver(), outgoing.getFirstSequence(), Batches.getMessages(outgoing.getBatch())));
-            if (outgoing.getReceiver().equals(header.getOrganizationId())) {
-                receivedBatches.add(sentBatches.getLast());
-            }
-        }
+        block.outgoing().stream()
+                .filter(batch -> batch.peerId().equals(header.getOrganizationId()))
+                .forEach(receivedBatches::add);
+        received = DecodedBlock.listMessages(receivedBatches);
+        sent = block.listSent();
     }
 
     long getTimeMillis() {
@@ -96,22 +84,16 @@ final class BlockContext {
     }
 
     /** Lists the delivered messages, each stream in its order. */
-    List<Message> listReceived() throws InvalidProtocolBufferException {
-        if (received == null) {
-            received = parseBatches(receivedBatches, /* ownMessages= */ false);
-        }
+    List<Message> listReceived() {
         return received;
     }
 
-    List<Message> listSent() throws InvalidProtocolBufferException {
-        if (sent == null) {
-            sent = parseBatches(sentBatches, /* ownMessages= */ true);
-        }
+    List<Message> listSent() {
         return sent;
     }
 
     /** Returns whether this block delivered a ReleaseLocks, Precommit or Activate message that names {@code pledge}. */
-    boolean delivers(StreamMessage.KindCase kind, LocalPledge pledge) throws InvalidProtocolBufferException {
+    boolean delivers(StreamMessage.KindCase kind, LocalPledge pledge) {
         if (instructions == null) {
             instructions = new HashSet<>();
             for (Message message : listReceived()) {
@@ -124,7 +106,7 @@ final class BlockContext {
         return instructions.contains(new Instruction(pledge.roundId, kind, pledge.number));
     }
 
-    boolean deliversRequest(String roundId, GrantRequest request) throws InvalidProtocolBufferException {
+    boolean deliversRequest(String roundId, GrantRequest request) {
         if (requests == null) {
             requests = listReceived().stream()
                     .flatMap(message -> message.body().getGrantRequests().getRequestsList().stream()
@@ -134,7 +116,7 @@ final class BlockContext {
         return requests.contains(new Request(roundId, request));
     }
 
-    boolean deliversOutcome(String roundId) throws InvalidProtocolBufferException {
+    boolean deliversOutcome(String roundId) {
         if (decidedRoundIds == null) {
             decidedRoundIds = listReceived().stream()
                     .filter(message -> message.body().hasOutcome())
@@ -146,36 +128,6 @@ final class BlockContext {
 
     private static String getPeerRoundId(Message message) {
         return Identifiers.join(message.peerId(), message.body().getRoundName());
-    }
-
-    private void addSlice(Slice slice, Map<String, Long> receivedCounts) {
-        long sequence = slice.getFirstSequence();
-        for (MessageBatch batch : slice.getBatchesList()) {
-            sequence += batch.getMessageSizesCount();
-            if (sequence > receivedCounts.getOrDefault(slice.getSender(), 0L)) {
-                receivedCounts.put(slice.getSender(), sequence);
-                receivedBatches.add(new Batch(
-                        slice.getSender(), sequence - batch.getMessageSizesCount(), Batches.getMessages(batch)));
-            }
-        }
-    }
-
-    private List<Message> parseBatches(List<Batch> batches, boolean ownMessages) throws InvalidProtocolBufferException {
-        List<Message> messages = new ArrayList<>();
-        for (Batch batch : batches) {
-            long sequence = batch.firstSequence();
-            for (ByteString bytes : batch.messages()) {
-                try {
-                    messages.add(new Message(batch.peerId(), sequence++, StreamMessage.parseFrom(bytes)));
-                } catch (InvalidProtocolBufferException exception) {
-                    // A peer's InvalidMessage event is a violation unless that peer is a faulty one.
-                    if (ownMessages || batch.peerId().equals(header.getOrganizationId())) {
-                        throw exception;
-                    }
-                }
-            }
-        }
-        return messages;
     }
 
     private static List<Integer> listInstructedNumbers(StreamMessage message) {

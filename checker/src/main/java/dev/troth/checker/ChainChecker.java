@@ -1,80 +1,62 @@
 package dev.troth.checker;
 
-import static dev.troth.checker.Check.VERIFIABLE_LOG;
-
 import com.google.protobuf.ByteString;
-import dev.troth.checker.history.ReplicaLog;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.KeySet;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Verifies the certificates and the header chain of one organization, and compares its replicas. */
+/** Verifies the certificates and the header chain of one organization. Each block passes the three methods in order. */
 final class ChainChecker {
     private final String federationId;
     private final String organizationId;
-    private final Violations violations;
-    private final List<ByteString> headerHashes = new ArrayList<>();
-    private KeySet keySet;
+    private KeySet nextKeySet;
+    private ByteString headerHash = ByteString.EMPTY;
+    private long height;
     private long timeMillis;
 
-    ChainChecker(String federationId, String organizationId, KeySet initialKeySet, Violations violations) {
+    ChainChecker(String federationId, String organizationId, KeySet initialKeySet) {
         this.federationId = federationId;
         this.organizationId = organizationId;
-        this.keySet = initialKeySet;
-        this.violations = violations;
+        this.nextKeySet = initialKeySet;
     }
 
-    long getHeight() {
-        return headerHashes.size();
+    /** Returns the keys that must have signed {@code block}, provided that the blocks before it verify. */
+    KeySet advanceKeySet(ArchivedBlock block) {
+        KeySet keySet = nextKeySet;
+        try {
+            BlockHeader header = Certificates.parseHeader(block.getCertificate());
+            nextKeySet = header.hasNextKeySet() ? header.getNextKeySet() : keySet;
+            return keySet;
+        } catch (VerificationException _) {
+            return keySet; // verifyBlock reports it.
+        }
     }
 
-    /** Returns the header of {@code block}, which must extend the chain. */
-    BlockHeader append(ArchivedBlock block) throws VerificationException {
+    /** Returns the certified header. Thread-safe. */
+    BlockHeader verifyBlock(ArchivedBlock block, KeySet keySet) throws VerificationException {
         BlockHeader header = Certificates.verify(federationId, organizationId, keySet, block.getCertificate());
-        if (header.getHeight() != getHeight() + 1) {
+        if (!header.getInputsHash().equals(Hashes.hashInputs(block.getBlock()))) {
+            throw new VerificationException("inputs_hash does not match the stored inputs");
+        }
+        return header;
+    }
+
+    /** Requires that {@code block}, whose header is {@code header}, extends the chain. */
+    void append(BlockHeader header, ArchivedBlock block) throws VerificationException {
+        if (header.getHeight() != height + 1) {
             throw new VerificationException("its header has height " + header.getHeight());
         }
-        if (getHeight() > 0 && !header.getPreviousHash().equals(headerHashes.getLast())) {
+        if (height > 0 && !header.getPreviousHash().equals(headerHash)) {
             throw new VerificationException("previous_hash is not the hash of the previous header");
         }
         if (header.getTimeMillis() < timeMillis) {
             throw new VerificationException("its time is before the previous block's");
         }
-        if (!header.getInputsHash().equals(Hashes.hashInputs(block.getBlock()))) {
-            throw new VerificationException("inputs_hash does not match the stored inputs");
-        }
-        headerHashes.add(Hashes.hashHeader(block.getCertificate().getHeader()));
+        height++;
+        headerHash = Hashes.hashHeader(block.getCertificate().getHeader());
         timeMillis = header.getTimeMillis();
-        if (header.hasNextKeySet()) {
-            keySet = header.getNextKeySet();
-        }
-        return header;
-    }
-
-    /** A header covers all earlier ones, so a replica's last block alone is enough to compare its whole log. */
-    void compareReplica(ReplicaLog log) throws VerificationException {
-        for (ArchivedBlock block : log.blocks()) {
-            long height = Certificates.parseHeader(block.getCertificate()).getHeight();
-            ByteString hash = Hashes.hashHeader(block.getCertificate().getHeader());
-            if (height < 1 || height > getHeight()) {
-                violations.add(
-                        Check.DURABILITY,
-                        "%s/%s has certified block %d, but the final log ends at %d",
-                        organizationId,
-                        log.replicaId(),
-                        height,
-                        getHeight());
-                return;
-            }
-            if (!hash.equals(headerHashes.get((int) height - 1))) {
-                violations.add(VERIFIABLE_LOG, "%s/%s diverges at height %d", organizationId, log.replicaId(), height);
-                return;
-            }
-        }
     }
 }

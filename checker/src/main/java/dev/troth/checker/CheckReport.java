@@ -22,6 +22,16 @@ public record CheckReport(
         return violationCounts.isEmpty();
     }
 
+    /** Ignores how often each check failed. */
+    boolean hasSameVerdict(CheckReport other) {
+        return violationCounts.keySet().equals(other.violationCounts.keySet())
+                && blockCount == other.blockCount
+                && pledgeCount == other.pledgeCount
+                && finalizedRoundCount == other.finalizedRoundCount
+                && abortedRoundCount == other.abortedRoundCount
+                && receiptCount == other.receiptCount;
+    }
+
     @Override
     public String toString() {
         String verdict = isCorrect() ? "no violations" : "violations " + violationCounts;

@@ -14,7 +14,6 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_ACCEPTED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectIssued;
@@ -33,10 +32,6 @@ import java.util.stream.LongStream;
  * optional only if the block that calls for it also holds an event that makes it unnecessary.
  */
 final class EffectModel {
-
-    /** The pledges for which the feed must hold a notice. */
-    final Set<LocalPledge> notified = new HashSet<>();
-
     private final Map<String, Participation> participations;
     private final Violations violations;
 
@@ -56,13 +51,12 @@ final class EffectModel {
                 round.updateWarningReasons(block);
             }
             if (pledge.isCancelled()) {
-                requireNotice(pledge, NOTICE_REASON_DECLINED, block.getHeight());
+                pledge.addNotice(NOTICE_REASON_DECLINED, block.getHeight());
             }
         }
     }
 
-    void applyIssued(String pledgeId, LocalPledge pledge, EffectIssued effect, BlockContext block)
-            throws InvalidProtocolBufferException {
+    void applyIssued(String pledgeId, LocalPledge pledge, EffectIssued effect, BlockContext block) {
         if (pledge.effectIssued) {
             violations.add(EXACTLY_ONCE, "the effect of %s was issued twice", pledgeId);
         }
@@ -104,8 +98,7 @@ final class EffectModel {
         }
     }
 
-    void applyResponse(String pledgeId, LocalPledge pledge, EffectResponse response, BlockContext block)
-            throws InvalidProtocolBufferException {
+    void applyResponse(String pledgeId, LocalPledge pledge, EffectResponse response, BlockContext block) {
         boolean version2 = block.getVersion().includesVersion2();
         if (pledge.isCancelled()) {
             violations.add(DECLINES, "%s got a response after %s, which is final", pledgeId, pledge.effectResponse);
@@ -127,8 +120,7 @@ final class EffectModel {
             pledge.cancelledHeight = block.getHeight();
             pledge.cancelledAtMillis = block.getTimeMillis();
             if (version2 && pledge.isCommitted()) {
-                requireNotice(
-                        pledge,
+                pledge.addNotice(
                         response == EFFECT_RESPONSE_EXPIRED ? NOTICE_REASON_EXPIRED : NOTICE_REASON_DECLINED,
                         block.getHeight());
             }
@@ -143,12 +135,12 @@ final class EffectModel {
         if (block.getVersion().includesVersion3() && !pledge.isCancelled()) {
             pledge.ownLossHeight = pledge.effectIssued ? block.getHeight() : 0;
             pledge.withheldAtMillis = block.getTimeMillis();
-            requireNotice(pledge, NOTICE_REASON_CONDITION_LOST, block.getHeight());
+            pledge.addNotice(NOTICE_REASON_CONDITION_LOST, block.getHeight());
         }
     }
 
     /** Call it after the events of each version 2 block. */
-    void endBlock(BlockContext block) throws InvalidProtocolBufferException {
+    void endBlock(BlockContext block) {
         for (Message message : block.listReceived()) {
             if (message.body().hasNotice()) {
                 Participation round = participations.get(
@@ -198,15 +190,10 @@ final class EffectModel {
     /** Each of {@code supersedingHeights} is that of an event that makes the notice unnecessary, or 0. */
     private void addNotice(LocalPledge pledge, NoticeReason reason, long height, long... supersedingHeights) {
         if (LongStream.of(supersedingHeights).allMatch(other -> other == 0)) {
-            requireNotice(pledge, reason, height);
+            pledge.addNotice(reason, height);
         } else if (LongStream.of(supersedingHeights).allMatch(other -> other == 0 || other == height)) {
             pledge.addNotice(reason, LocalPledge.OPTIONAL_HEIGHT);
         }
-    }
-
-    private void requireNotice(LocalPledge pledge, NoticeReason reason, long height) {
-        pledge.addNotice(reason, height);
-        notified.add(pledge);
     }
 
     private boolean canDeclineUnissued(LocalPledge pledge, BlockContext block) {
@@ -220,7 +207,7 @@ final class EffectModel {
                 && (round.closed || pledge.changeRefused || block.getTimeMillis() >= round.terms.getDeadlineMillis());
     }
 
-    private static boolean isDue(LocalPledge pledge, BlockContext block) throws InvalidProtocolBufferException {
+    private static boolean isDue(LocalPledge pledge, BlockContext block) {
         return !pledge.deferred || block.delivers(StreamMessage.KindCase.ACTIVATE, pledge);
     }
 }

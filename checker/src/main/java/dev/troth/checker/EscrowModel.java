@@ -15,7 +15,6 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_REFUSED;
 import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_WITHDRAWN;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
@@ -30,13 +29,17 @@ import dev.troth.proto.Role;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /** Follows the logs of one organization's resources, and checks the escrow rules after each event. */
 final class EscrowModel {
     final Map<String, LocalPledge> pledgesByName = new HashMap<>();
+    final Map<String, List<LocalPledge>> pledgesByRound = new HashMap<>();
 
     final GrantModel grants;
     final ValidityChecker validities;
@@ -63,7 +66,7 @@ final class EscrowModel {
         this.violations = violations;
     }
 
-    void apply(String resourceId, EscrowEvent event, BlockContext block) throws InvalidProtocolBufferException {
+    void apply(String resourceId, EscrowEvent event, BlockContext block) {
         switch (event.getKindCase()) {
             case RESOURCE_PUT ->
                 applyPut(resources.computeIfAbsent(resourceId, ResourceModel::new), event.getResourcePut(), block);
@@ -84,8 +87,22 @@ final class EscrowModel {
         }
     }
 
-    Stream<LocalClaim> streamGrants() {
-        return resources.values().stream().flatMap(resource -> resource.grants.stream());
+    List<LocalPledge> listPledges(String roundId) {
+        return pledgesByRound.getOrDefault(roundId, List.of());
+    }
+
+    /** The rounds' claims on each resource stay in force. */
+    void releaseRounds(Set<String> roundIds) {
+        Set<ResourceModel> changedResources = new HashSet<>();
+        for (String roundId : roundIds) {
+            for (LocalPledge pledge : listPledges(roundId)) {
+                pledgesByName.remove(pledge.name, pledge);
+                pledge.resource.claims.remove(roundId);
+                changedResources.add(pledge.resource);
+            }
+            pledgesByRound.remove(roundId);
+        }
+        changedResources.forEach(resource -> resource.releaseDeclines(roundIds));
     }
 
     private void applyPut(ResourceModel resource, ResourcePut put, BlockContext block) {
@@ -112,8 +129,7 @@ final class EscrowModel {
         resource.claimDeclined(1);
     }
 
-    private void applyGrantEvent(String resourceId, EscrowEvent event, BlockContext block)
-            throws InvalidProtocolBufferException {
+    private void applyGrantEvent(String resourceId, EscrowEvent event, BlockContext block) {
         LocalClaim claim =
                 resources.computeIfAbsent(resourceId, ResourceModel::new).claims.get(event.getRoundId());
         if (claim == null) {
@@ -141,8 +157,7 @@ final class EscrowModel {
         }
     }
 
-    private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block)
-            throws InvalidProtocolBufferException {
+    private void applyToExistingPledge(String resourceId, EscrowEvent event, BlockContext block) {
         String name = event.getPledgeName();
         LocalPledge pledge = pledgesByName.get(name);
         if (pledge == null) {
@@ -221,11 +236,13 @@ final class EscrowModel {
                     event.getRoundId());
         }
         LocalPledge pledge = new LocalPledge(
+                event.getPledgeName(),
                 round == null ? event.getRoundId() : round.roundId,
                 resources.computeIfAbsent(resourceId, ResourceModel::new),
                 round == null ? Window.getDefaultInstance() : round.terms.getWindow(),
                 terms,
                 block.getTimeMillis());
+        pledgesByRound.computeIfAbsent(pledge.roundId, _ -> new ArrayList<>(2)).add(pledge);
         if (pledgesByName.put(event.getPledgeName(), pledge) != null) {
             violations.add(EXACTLY_ONCE, "pledge %s was recorded twice", getId(event.getPledgeName()));
         }
@@ -332,8 +349,7 @@ final class EscrowModel {
         }
     }
 
-    private void applyLockChanged(String name, LocalPledge pledge, LockChanged change, BlockContext block)
-            throws InvalidProtocolBufferException {
+    private void applyLockChanged(String name, LocalPledge pledge, LockChanged change, BlockContext block) {
         LockState state = change.getState();
         if (pledge.claim != null) {
             violations.add(RULES_VERSION, "%s has a lock in a version 4 round", getId(name));
@@ -430,8 +446,7 @@ final class EscrowModel {
         effects.applyResolved(pledge, block);
     }
 
-    private void endStandby(String name, LocalPledge pledge, PledgeResolved resolved, BlockContext block)
-            throws InvalidProtocolBufferException {
+    private void endStandby(String name, LocalPledge pledge, PledgeResolved resolved, BlockContext block) {
         pledge.disposition = resolved.getDisposition();
         pledge.committedKw = resolved.getCommittedKw();
         if (!block.delivers(

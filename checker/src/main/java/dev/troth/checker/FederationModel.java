@@ -4,17 +4,32 @@ import dev.troth.protocol.Identifiers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The final state of every organization's model. It is only read, from several threads. */
-record FederationModel(Map<String, OrganizationModel> organizations) {
+/**
+ * Every organization's model, at a point after which no log mentions {@code roundIds}. It is only read, from several threads.
+ *
+ * @param rounds the homes' models of {@code roundIds}
+ */
+record FederationModel(Map<String, OrganizationModel> organizations, Set<String> roundIds, List<RoundModel> rounds) {
+    FederationModel(Map<String, OrganizationModel> organizations, Set<String> roundIds) {
+        this(
+                organizations,
+                roundIds,
+                organizations.values().parallelStream()
+                        .flatMap(organization -> roundIds.stream().map(organization.homeRounds::get))
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
     /** Returns whether either organization has ended its stream to the other. */
     boolean areDisconnected(String firstId, String secondId) {
         OrganizationModel first = organizations.get(firstId);
         OrganizationModel second = organizations.get(secondId);
-        return (first != null && first.retirements.isDisconnected(secondId))
-                || (second != null && second.retirements.isDisconnected(firstId));
+        return (first != null && first.log.isDisconnected(secondId))
+                || (second != null && second.log.isDisconnected(firstId));
     }
 
     /** Returns the members that had told {@code receiverId} by {@code height} that they have no outcome of the round. */
@@ -33,9 +48,18 @@ record FederationModel(Map<String, OrganizationModel> organizations) {
         return ids;
     }
 
-    List<RoundModel> getRounds() {
-        return organizations.values().stream()
-                .flatMap(organization -> organization.homeRounds.values().stream())
+    /** Lists those of {@link #roundIds}. */
+    List<Participation> listParticipations(OrganizationModel organization) {
+        return roundIds.stream()
+                .map(organization.participations::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Lists those of {@link #roundIds}. */
+    List<LocalPledge> listPledges(OrganizationModel organization) {
+        return roundIds.stream()
+                .flatMap(roundId -> organization.escrow.listPledges(roundId).stream())
                 .toList();
     }
 

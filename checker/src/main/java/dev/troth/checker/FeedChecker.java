@@ -19,7 +19,6 @@ import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,7 +68,7 @@ final class FeedChecker {
             return;
         }
         completeFeeds.put(feed.organizationId(), notices);
-        Collection<LocalPledge> pledges = organization.escrow.pledgesByName.values();
+        List<LocalPledge> pledges = federation.listPledges(organization);
         if (feed.includesWarnings()) {
             pledges.forEach(pledge -> checkWarningOrder(feed, pledge, warnings.getOrDefault(pledge, List.of())));
         }
@@ -87,7 +86,7 @@ final class FeedChecker {
                     deliveredCount,
                     loggedCount);
         }
-        for (LocalPledge pledge : organization.effects.notified) {
+        for (LocalPledge pledge : pledges) {
             Set<NoticeReason> delivered = notices.getOrDefault(pledge, Set.of());
             pledge.notices.forEach((reason, requiredHeight) -> {
                 if (requiredHeight <= feed.completeHeight() && !delivered.contains(reason)) {

@@ -2,7 +2,6 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.GRANTS;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
 import dev.troth.proto.Event;
 import dev.troth.proto.GrantReport;
@@ -40,7 +39,7 @@ final class GrantMessageChecker {
         this.violations = violations;
     }
 
-    void check(List<Event> events) throws InvalidProtocolBufferException {
+    void check(List<Event> events) {
         events.forEach(this::addEvent);
         for (Message message : block.listReceived()) {
             StreamMessage body = message.body();

@@ -5,7 +5,6 @@ import static dev.troth.checker.Check.DECLINES;
 import static dev.troth.checker.Check.GRANTS;
 import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.GrantEnded;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantRequest;
@@ -28,8 +27,7 @@ final class GrantModel {
         this.violations = violations;
     }
 
-    void applyRequested(LocalClaim claim, GrantRequested event, BlockContext block)
-            throws InvalidProtocolBufferException {
+    void applyRequested(LocalClaim claim, GrantRequested event, BlockContext block) {
         GrantRequest request = event.getRequest();
         if (!block.deliversRequest(
                 claim.roundId,
@@ -84,7 +82,7 @@ final class GrantModel {
         claim.setAmounts(claim.grantedKw, claim.declinedKw + kw);
     }
 
-    void applyEnded(LocalClaim claim, GrantEnded event, BlockContext block) throws InvalidProtocolBufferException {
+    void applyEnded(LocalClaim claim, GrantEnded event, BlockContext block) {
         boolean isAbandoned = !block.deliversOutcome(claim.roundId);
         if (isAbandoned && !block.retirements.hasRetiredHome(claim.roundId)) {
             violations.add(CORRECT_ANSWERS, "%s ended without its home's outcome", claim);

@@ -2,12 +2,13 @@ package dev.troth.checker;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Streams;
 import dev.troth.checker.history.History;
 import dev.troth.checker.history.ReplicaLog;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
-import dev.troth.proto.RoundStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -31,10 +32,21 @@ public final class HistoryChecker {
         boolean reproduces(ArchivedBlock block);
     }
 
-    /** Continues the logs of a federation that still runs. */
+    /** Continues the logs of a federation that still ran when they were read. */
     public interface BlockSource {
         Iterator<ArchivedBlock> readBlocks(String organizationId, long firstHeight);
     }
+
+    private record Streaming(long epochBytes) {}
+
+    /**
+     * Makes every check in memory a {@link #checkBothWays}, so that the random tests and the simulation test streaming too.
+     * It is off because that makes them several times slower. Set it after a change to what a model keeps across rounds.
+     * See journal/streaming-checker.md.
+     */
+    private static final boolean ALWAYS_COMPARES = System.getenv("TROTH_COMPARE_CHECKS") != null;
+
+    private static final int COMPARED_EPOCH_COUNT = 200;
 
     private final Federation federation;
     private BlockSource laterBlocks = (_, _) -> Collections.emptyIterator();
@@ -43,6 +55,7 @@ public final class HistoryChecker {
     private Set<String> faultyIds = Set.of();
     private boolean certified = true;
     private boolean missionInVersion1;
+    private @Nullable Streaming streaming;
 
     /** {@code federation} lists every organization that took part, with its initial keys. */
     public HistoryChecker(Federation federation) {
@@ -89,94 +102,116 @@ public final class HistoryChecker {
     }
 
     /**
-     * Reads the organizations' logs in parallel, once each.
+     * Keeps a round in memory only until the last block that mentions it. The verdict is the same, but the logs and the later
+     * blocks are read twice, and it writes temporary files.
      *
+     * @param epochBytes how much of the logs to read before the next rounds are checked and released
+     */
+    public HistoryChecker withStreaming(long epochBytes) {
+        streaming = new Streaming(epochBytes);
+        return this;
+    }
+
+    /**
      * @param logs an organization's first entry is its longest log and starts at height 1; any others are compared
      *     with it and may start anywhere
      */
     public CheckReport check(History history, List<ReplicaLog> logs) {
-        Violations violations = new Violations();
-        Map<String, List<ReplicaLog>> logsByOrganization =
-                logs.stream().collect(groupingBy(ReplicaLog::organizationId));
-        List<LogReader> readers = federation.getOrganizationsList().parallelStream()
-                .filter(organization -> !faultyIds.contains(organization.getId()))
-                .map(organization -> readLogs(organization, logsByOrganization.get(organization.getId()), violations))
-                .toList();
-        completeCut(readers, violations);
-        Map<String, OrganizationModel> organizations =
-                readers.stream().collect(Collectors.toMap(reader -> reader.model.id, reader -> reader.model));
-
-        FederationModel model = new FederationModel(organizations);
-        new AgreementChecker(model, faultyIds, settledByMillis, violations).check();
-        organizations.values().forEach(organization -> organization.escrow.validities.checkExpiredBy(settledByMillis));
-        model.getRounds().parallelStream()
-                .forEach(new AbandonmentChecker(model, settledByMillis, violations)::checkRound);
-        ReceiptChecker receipts = new ReceiptChecker(federation, violations);
-        FeedChecker feeds = new FeedChecker(model, violations);
-        history.visitInParallel(new ObservationChecker(model, receipts, feeds, violations)::check);
-        model.getRounds().parallelStream()
-                .filter(round -> missionInVersion1 || round.version.includesVersion2())
-                .forEach(new DependencyChecker(model, feeds, settledByMillis, violations)::checkRound);
-        return new CheckReport(
-                violations.getCounts(),
-                violations.getExamples(),
-                countBlocks(readers),
-                organizations.values().stream()
-                        .mapToLong(organization -> organization.escrow.pledgesByName.size())
-                        .sum(),
-                countRounds(model, RoundStatus.ROUND_STATUS_FINALIZED),
-                countRounds(model, RoundStatus.ROUND_STATUS_ABORTED),
-                receipts.getCheckedCount());
+        return ALWAYS_COMPARES && streaming == null
+                ? checkBothWays(history, logs)
+                : runChecks(history, logs, streaming);
     }
 
-    private LogReader readLogs(Organization organization, @Nullable List<ReplicaLog> logs, Violations violations) {
-        if (logs == null) {
-            throw new IllegalArgumentException("logs has no entry for organization " + organization.getId());
+    /** Checks a small history in memory, and throws an {@link AssertionError} if streaming it fails other checks. */
+    public CheckReport checkBothWays(History history, List<ReplicaLog> logs) {
+        long sizeBytes = logs.stream()
+                .flatMap(log -> Streams.stream(log.blocks()))
+                .mapToLong(ArchivedBlock::getSerializedSize)
+                .sum();
+        CheckReport report = runChecks(history, logs, null);
+        CheckReport streamed = runChecks(history, logs, new Streaming(sizeBytes / COMPARED_EPOCH_COUNT));
+        if (!streamed.hasSameVerdict(report)) {
+            throw new AssertionError("streaming found " + streamed + "\nbut the check in memory found " + report);
         }
-        LogReader reader = new LogReader(
-                new OrganizationModel(organization.getId(), faultyIds, violations),
-                new ChainChecker(federation.getId(), organization.getId(), organization.getKeySet(), violations),
-                certified,
-                replayFactory == null ? null : replayFactory.get(),
-                violations);
-        reader.readBlocks(logs.getFirst().blocks().iterator(), () -> true);
-        logs.subList(1, logs.size()).forEach(reader::compareReplica);
-        return reader;
+        return report;
+    }
+
+    private CheckReport runChecks(History history, List<ReplicaLog> logs, @Nullable Streaming mode) {
+        Violations violations = new Violations();
+        Map<String, OrganizationModel> models = federation.getOrganizationsList().stream()
+                .map(Organization::getId)
+                .filter(id -> !faultyIds.contains(id))
+                .map(id -> new OrganizationModel(new LogSummary(id, violations), faultyIds, violations))
+                .collect(Collectors.toMap(model -> model.id, model -> model));
+        FinalChecks checks = new FinalChecks(federation, faultyIds, settledByMillis, missionInVersion1, violations);
+        if (mode == null) {
+            readLogs(logs, models, model -> (block, _) -> model.apply(block), violations);
+            Set<String> roundIds = models.values().stream()
+                    .flatMap(OrganizationModel::streamRoundIds)
+                    .collect(Collectors.toSet());
+            checks.checkRounds(new FederationModel(models, roundIds), history::visitInParallel);
+        } else {
+            new StreamingCheck(models, checks, mode.epochBytes())
+                    .checkLogs(history, consumers -> readLogs(logs, models, consumers, violations));
+        }
+        return checks.createReport(models.values().stream()
+                .mapToLong(model -> model.log.getHeight())
+                .sum());
+    }
+
+    /** Verifies a consistent cut of the logs in parallel, and passes each one's blocks to a consumer of its own. */
+    private List<LogReader> readLogs(
+            List<ReplicaLog> logs,
+            Map<String, OrganizationModel> models,
+            LogReader.ConsumerFactory consumers,
+            Violations violations) {
+        Map<String, List<ReplicaLog>> logsByOrganization =
+                logs.stream().collect(groupingBy(ReplicaLog::organizationId));
+        List<LogReader> readers = new ArrayList<>();
+        for (Organization organization : federation.getOrganizationsList()) {
+            OrganizationModel model = models.get(organization.getId());
+            if (model == null) {
+                continue;
+            }
+            List<ReplicaLog> ownLogs = logsByOrganization.get(model.id);
+            if (ownLogs == null) {
+                throw new IllegalArgumentException("logs has no entry for organization " + model.id);
+            }
+            readers.add(new LogReader(
+                    model.log,
+                    ownLogs,
+                    laterBlocks,
+                    certified ? new ChainChecker(federation.getId(), model.id, organization.getKeySet()) : null,
+                    replayFactory == null ? null : replayFactory.get(),
+                    consumers.createConsumer(model),
+                    violations));
+        }
+        ParallelMapper.forEachInOwnTask(readers, LogReader::readLog);
+        completeCut(readers, violations);
+        return readers;
     }
 
     /**
      * Extends each log just until it has every message that another log has received from it. Each added block precedes
-     * a block that was already read, so this ends however fast the logs grow.
+     * a block that was already read, so this ends however far the later blocks go.
      */
-    private void completeCut(List<LogReader> readers, Violations violations) {
+    private static void completeCut(List<LogReader> readers, Violations violations) {
         Predicate<LogReader> isBehind =
-                sender -> readers.stream().anyMatch(receiver -> receiver.model.isAheadOf(sender.model));
+                sender -> readers.stream().anyMatch(receiver -> receiver.summary.isAheadOf(sender.summary));
         for (long previousCount = -1; previousCount != countBlocks(readers); ) {
             previousCount = countBlocks(readers);
-            for (LogReader reader : readers) {
-                if (isBehind.test(reader)) {
-                    reader.readBlocks(
-                            laterBlocks.readBlocks(reader.model.id, reader.getHeight() + 1),
-                            () -> isBehind.test(reader));
-                }
-            }
+            readers.forEach(reader -> reader.readLaterBlocks(() -> isBehind.test(reader)));
         }
         readers.stream()
                 .filter(isBehind)
                 .forEach(reader -> violations.add(
                         Check.DURABILITY,
                         "the log of %s ends at height %d, without messages that a peer has received",
-                        reader.model.id,
-                        reader.getHeight()));
+                        reader.summary.organizationId,
+                        reader.summary.getHeight()));
     }
 
     private static long countBlocks(List<LogReader> readers) {
-        return readers.stream().mapToLong(LogReader::getHeight).sum();
-    }
-
-    private static long countRounds(FederationModel model, RoundStatus status) {
-        return model.getRounds().stream()
-                .filter(round -> round.outcome != null && round.outcome.getStatus() == status)
-                .count();
+        return readers.stream().mapToLong(reader -> reader.summary.getHeight()).sum();
     }
 }

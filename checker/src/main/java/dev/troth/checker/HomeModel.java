@@ -1,6 +1,5 @@
 package dev.troth.checker;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -28,7 +27,7 @@ final class HomeModel {
         probes = new ProbeModel(organizationId, violations);
     }
 
-    void beginBlock(BlockContext block) throws InvalidProtocolBufferException {
+    void beginBlock(BlockContext block) {
         runningMillis += block.getTimeMillis() - timeMillis;
         if (!block.behindStall) {
             long gapMillis = block.getTimeMillis() - gapStartMillis;

@@ -23,6 +23,7 @@ final class LocalPledge {
 
     record FeedWarning(WarningReason reason, long standDownAtMillis) {}
 
+    final String name;
     final String roundId;
     final ResourceModel resource;
     final Window window;
@@ -92,7 +93,14 @@ final class LocalPledge {
 
     List<WarningChange> warningChanges = List.of();
 
-    LocalPledge(String roundId, ResourceModel resource, Window window, PledgeTerms terms, long recordedAtMillis) {
+    LocalPledge(
+            String name,
+            String roundId,
+            ResourceModel resource,
+            Window window,
+            PledgeTerms terms,
+            long recordedAtMillis) {
+        this.name = name;
         this.roundId = roundId;
         this.resource = resource;
         this.window = window;

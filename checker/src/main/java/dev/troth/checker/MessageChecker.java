@@ -13,7 +13,6 @@ import static dev.troth.proto.StreamMessage.KindCase.CONFIRMED;
 import static dev.troth.proto.StreamMessage.KindCase.VOTES;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
 import dev.troth.proto.Activated;
 import dev.troth.proto.Confirm;
@@ -52,7 +51,7 @@ final class MessageChecker {
         this.violations = violations;
     }
 
-    void check(List<Event> events) throws InvalidProtocolBufferException {
+    void check(List<Event> events) {
         events.forEach(this::expectMessages);
         block.listReceived().forEach(this::expectReply);
         Set<String> unansweredExpiries = new HashSet<>();

@@ -8,13 +8,8 @@ import static dev.troth.checker.Check.WARNINGS;
 import static dev.troth.proto.StreamMessage.KindCase.APPLIED;
 import static dev.troth.proto.StreamMessage.KindCase.CONFIRMED;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.troth.ledger.event.BlockEvents;
-import dev.troth.proto.ArchivedBlock;
-import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Event;
 import dev.troth.proto.InvalidMessage;
-import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StandDown;
@@ -26,9 +21,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Reads one organization's log, checks what can be checked from it alone, and keeps the facts for the other checks. */
 final class OrganizationModel {
@@ -42,10 +36,7 @@ final class OrganizationModel {
     final EffectModel effects;
     final HomeModel home;
     final RetirementModel retirements;
-    final NavigableSet<Long> blockTimesMillis = new TreeSet<>();
-
-    /** The time of the first block of rules version 5. */
-    long version5Millis = Long.MAX_VALUE;
+    final LogSummary log;
 
     private final OwnerReachabilityChecker owners;
     private final HomeReachabilityChecker homes;
@@ -53,30 +44,29 @@ final class OrganizationModel {
     private final Set<String> faultyIds;
     private final Violations violations;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
-    private final Map<String, Long> sentCountsByReceiver = new HashMap<>();
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
     private final Map<String, Long> receivedCountsBySender = new HashMap<>();
     private final Set<RoundModel> delayedNoticeRounds = new LinkedHashSet<>();
     private final Set<RoundModel> changedRounds = new HashSet<>();
 
-    OrganizationModel(String id, Set<String> faultyIds, Violations violations) {
-        this.id = id;
+    OrganizationModel(LogSummary log, Set<String> faultyIds, Violations violations) {
+        this.id = log.organizationId;
+        this.log = log;
         this.faultyIds = faultyIds;
         this.violations = violations;
         this.retirements = new RetirementModel(id, violations);
         this.home = new HomeModel(id, violations);
-        this.owners = new OwnerReachabilityChecker(home.probes, retirements, violations);
-        this.homes = new HomeReachabilityChecker(id, home.probes, violations);
+        this.owners = new OwnerReachabilityChecker(log, home.probes, retirements, violations);
+        this.homes = new HomeReachabilityChecker(log, home.probes, violations);
         this.warningDelays = new WarningDelayChecker(violations);
         this.effects = new EffectModel(participations, violations);
         this.escrow = new EscrowModel(this, id, participations, effects, violations);
     }
 
-    void apply(BlockHeader header, ArchivedBlock block) throws InvalidProtocolBufferException {
-        BlockContext context = new BlockContext(header, block, receivedCountsBySender, retirements);
+    void apply(DecodedBlock block) {
+        BlockContext context = new BlockContext(block, receivedCountsBySender, retirements);
         home.beginBlock(context);
-        blockTimesMillis.add(context.getTimeMillis());
-        List<Event> events = BlockEvents.fromArchive(block).list();
+        List<Event> events = block.events();
         for (Event event : events) {
             checkEventSequence(event);
             switch (event.getKindCase()) {
@@ -92,10 +82,9 @@ final class OrganizationModel {
                         reportInvalidMessage(event.getOrganization().getInvalidMessage());
                     }
                 }
-                case KIND_NOT_SET -> throw new InvalidProtocolBufferException("an event has no kind");
+                case KIND_NOT_SET -> violations.add(Check.VERIFIABLE_LOG, "an event of %s has no kind", id);
             }
         }
-        block.getOutgoingList().forEach(this::checkStreamSequence);
         changedRounds.forEach(RoundModel::endBlock);
         changedRounds.stream().filter(RoundModel::hasDelayedNotice).forEach(delayedNoticeRounds::add);
         changedRounds.forEach(warningDelays::addRound);
@@ -113,20 +102,38 @@ final class OrganizationModel {
             }
             delayedNoticeRounds.removeIf(round -> !round.hasDelayedNotice());
             new GrantMessageChecker(id, context, violations).check(events);
-            retirements.endBlock(context);
-            homes.endBlock(context);
+            retirements.endBlock(context.listSent());
+            homes.scan.endBlock(context);
             warningDelays.endBlock(context);
         }
         if (context.getVersion().includesVersion5()) {
-            version5Millis = Math.min(version5Millis, context.getTimeMillis());
-            owners.endBlock(context);
+            owners.scan.endBlock(context);
             escrow.validities.endBlock(context);
         }
     }
 
-    /** Returns whether this log has received a message that the log of {@code sender} has not sent yet. */
-    boolean isAheadOf(OrganizationModel sender) {
-        return receivedCountsBySender.getOrDefault(sender.id, 0L) > sender.sentCountsByReceiver.getOrDefault(id, 0L);
+    Stream<String> streamRoundIds() {
+        return Stream.of(homeRounds, participations, escrow.pledgesByRound).flatMap(map -> map.keySet().stream());
+    }
+
+    /** Releases the models of rounds that have had their final checks, and that no later block mentions. */
+    void releaseRounds(Set<String> roundIds) {
+        for (String roundId : roundIds) {
+            RoundModel round = homeRounds.remove(roundId);
+            if (round != null) {
+                round.markFinal();
+            }
+            Participation participation = participations.remove(roundId);
+            if (participation != null) {
+                participation.markFinal();
+            }
+        }
+        for (Event.KindCase kind : List.of(Event.KindCase.ROUND, Event.KindCase.PARTICIPATION)) {
+            roundIds.forEach(eventCountsByActor.computeIfAbsent(kind, _ -> new HashMap<>())::remove);
+        }
+        escrow.releaseRounds(roundIds);
+        owners.scan.releaseFinalRounds();
+        homes.scan.releaseFinalRounds();
     }
 
     private void checkEventSequence(Event event) {
@@ -144,22 +151,6 @@ final class OrganizationModel {
                     event.getSequence(),
                     expected);
         }
-    }
-
-    private void checkStreamSequence(OutgoingBatch outgoing) {
-        long expected = sentCountsByReceiver.getOrDefault(outgoing.getReceiver(), 0L);
-        if (outgoing.getFirstSequence() != expected) {
-            violations.add(
-                    EXACTLY_ONCE,
-                    "the stream from %s to %s continues at %d, expected %d",
-                    id,
-                    outgoing.getReceiver(),
-                    outgoing.getFirstSequence(),
-                    expected);
-        }
-        sentCountsByReceiver.put(
-                outgoing.getReceiver(),
-                outgoing.getFirstSequence() + outgoing.getBatch().getMessageSizesCount());
     }
 
     private void applyRoundEvent(String roundId, RoundEvent event, BlockContext block) {
@@ -211,8 +202,7 @@ final class OrganizationModel {
         };
     }
 
-    private void applyParticipationEvent(String roundId, ParticipationEvent event, BlockContext block)
-            throws InvalidProtocolBufferException {
+    private void applyParticipationEvent(String roundId, ParticipationEvent event, BlockContext block) {
         Participation participation = participations.get(roundId);
         if (event.hasAnnounced()) {
             RulesVersion version = RulesVersion.decode(event.getRulesVersion());
@@ -255,7 +245,7 @@ final class OrganizationModel {
         } else if (event.hasConditionalKwReceived() || event.hasUnconditionalKwCancelled()) {
             participation.uncertainKw += event.getConditionalKwReceived() + event.getUnconditionalKwCancelled();
         } else if (event.hasHomeReachabilityChanged()) {
-            homes.postponeScan(block);
+            homes.scan.postponeScan(block);
             participation.homeUnreachable = !event.getHomeReachabilityChanged().getReachable();
             if (participation.homeUnreachable != home.probes.isUnreachable(Identifiers.getOrganizationId(roundId))) {
                 violations.add(

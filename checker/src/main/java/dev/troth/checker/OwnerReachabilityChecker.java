@@ -4,9 +4,7 @@ import static dev.troth.checker.Check.WARNINGS;
 
 import dev.troth.proto.OwnerReachabilityChanged;
 import dev.troth.proto.Window;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -14,7 +12,7 @@ import java.util.TreeSet;
  * Checks that a home of rules version 5 counts an owner as unreachable only if its probes show that, and that it does so
  * for each owner of an imminent or running effect that has no recent answer.
  */
-final class OwnerReachabilityChecker {
+final class OwnerReachabilityChecker implements ReachabilityScan.Rule {
     private static final long LEAD_MILLIS = 600_000;
     private static final long PROBE_INTERVAL_MILLIS = 8_000;
     private static final long TIMEOUT_MILLIS = 5_001;
@@ -27,18 +25,14 @@ final class OwnerReachabilityChecker {
     /** A backlog of timers can delay an event, so it must be missing in this many consecutive scans. */
     private static final int MAX_OVERDUE_SCAN_COUNT = 3;
 
-    private static final long SCAN_INTERVAL_MILLIS = 1_000;
+    final ReachabilityScan scan;
 
     private final ProbeModel probes;
     private final RetirementModel retirements;
     private final Violations violations;
 
-    /** For each owner and each of its unended rounds, the consecutive scans that found it wrongly reachable. */
-    private final Map<String, Map<RoundModel, Integer>> overdueCountsByOwner = new HashMap<>();
-
-    private long nextScanMillis;
-
-    OwnerReachabilityChecker(ProbeModel probes, RetirementModel retirements, Violations violations) {
+    OwnerReachabilityChecker(LogSummary log, ProbeModel probes, RetirementModel retirements, Violations violations) {
+        this.scan = new ReachabilityScan(log, this);
         this.probes = probes;
         this.retirements = retirements;
         this.violations = violations;
@@ -49,9 +43,7 @@ final class OwnerReachabilityChecker {
         if (round.warnings != null) {
             round.warnings.findReceiverIds().stream()
                     .filter(ownerId -> !ownerId.equals(round.homeId))
-                    .forEach(ownerId -> overdueCountsByOwner
-                            .computeIfAbsent(ownerId, _ -> new HashMap<>())
-                            .put(round, 0));
+                    .forEach(ownerId -> scan.addRound(ownerId, round));
         }
     }
 
@@ -61,7 +53,7 @@ final class OwnerReachabilityChecker {
             return;
         }
         long timeMillis = block.getTimeMillis();
-        nextScanMillis = timeMillis + 1;
+        scan.postponeScan(block);
         Set<String> previousIds = round.warnings.unreachableIds;
         Set<String> ownerIds = new TreeSet<>(change.getUnreachableOrganizationsList());
         if (!block.getVersion().includesVersion5()
@@ -90,41 +82,24 @@ final class OwnerReachabilityChecker {
         }
     }
 
-    /** Call it after {@link ProbeModel#endBlock}. */
-    void endBlock(BlockContext block) {
-        long timeMillis = block.getTimeMillis();
-        if (block.behindStall || timeMillis < nextScanMillis) {
-            return;
-        }
-        nextScanMillis = timeMillis + SCAN_INTERVAL_MILLIS;
-        overdueCountsByOwner.forEach((ownerId, overdueCounts) -> {
-            overdueCounts
-                    .keySet()
-                    .removeIf(round -> timeMillis >= round.terms.getWindow().getEndMillis());
-            overdueCounts.replaceAll((round, previousCount) -> {
-                int count = isOverdue(round, ownerId, timeMillis) ? previousCount + 1 : 0;
-                if (count == MAX_OVERDUE_SCAN_COUNT) {
-                    violations.add(
-                            WARNINGS,
-                            "round %s still counted on %s at %d without a recent answer",
-                            round.id,
-                            ownerId,
-                            timeMillis);
-                }
-                return count;
-            });
-        });
-    }
-
-    private boolean isOverdue(RoundModel round, String ownerId, long timeMillis) {
-        long elapsedMillis = timeMillis - round.terms.getWindow().getStartMillis();
+    @Override
+    public boolean isOverdue(String ownerId, Window window, long timeMillis) {
+        long elapsedMillis = timeMillis - window.getStartMillis();
         long intervalMillis =
                 elapsedMillis < LONG_WINDOW_MILLIS ? PROBE_INTERVAL_MILLIS : elapsedMillis / LONG_WINDOW_DIVISOR;
-        return round.warnings != null
-                && !round.warnings.unreachableIds.contains(ownerId)
-                && (isRetired(ownerId)
-                        || (elapsedMillis >= -LEAD_MILLIS
-                                && probes.lacksRecentAnswer(ownerId, intervalMillis, TIMEOUT_MILLIS)));
+        return isRetired(ownerId)
+                || (elapsedMillis >= -LEAD_MILLIS && probes.lacksRecentAnswer(ownerId, intervalMillis, TIMEOUT_MILLIS));
+    }
+
+    @Override
+    public long getMaxScanCount(String ownerId) {
+        return MAX_OVERDUE_SCAN_COUNT;
+    }
+
+    @Override
+    public void reportOverdue(String ownerId, String roundId, long timeMillis) {
+        violations.add(
+                WARNINGS, "round %s still counted on %s at %d without a recent answer", roundId, ownerId, timeMillis);
     }
 
     private boolean isSilent(String ownerId) {

@@ -9,6 +9,7 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
+import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one organization's log shows of a round in whose audience it is. */
-final class Participation {
+final class Participation implements ReachabilityScan.Round {
     final String roundId;
     final RoundTerms terms;
     final RulesVersion version;
@@ -65,12 +66,38 @@ final class Participation {
     @Nullable
     OutcomeSummary outcome;
 
+    private boolean isFinal;
+
     Participation(String roundId, RoundTerms terms, RulesVersion version, long announcedMillis) {
         this.announcedMillis = announcedMillis;
         this.roundId = roundId;
         this.terms = terms;
         this.version = version;
         this.termsHash = version.includesVersion2() ? RoundHashes.hashTerms(roundId, terms) : ByteString.EMPTY;
+    }
+
+    @Override
+    public String getRoundId() {
+        return roundId;
+    }
+
+    @Override
+    public Window getWindow() {
+        return terms.getWindow();
+    }
+
+    @Override
+    public boolean countsAsReachable(String homeId) {
+        return !committed.isEmpty() && !homeUnreachable;
+    }
+
+    @Override
+    public boolean isFinal() {
+        return isFinal;
+    }
+
+    void markFinal() {
+        isFinal = true;
     }
 
     void applyWarning(Warning warning, BlockContext block) {

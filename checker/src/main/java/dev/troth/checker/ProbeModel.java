@@ -2,7 +2,6 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.checker.BlockContext.Message;
 import dev.troth.proto.PeerFreshness;
 import java.util.HashMap;
@@ -64,7 +63,7 @@ final class ProbeModel {
         });
     }
 
-    void beginBlock(BlockContext block) throws InvalidProtocolBufferException {
+    void beginBlock(BlockContext block) {
         timeMillis = block.getTimeMillis();
         superseded.clear();
         isDisconnected = block.retirements::isDisconnected;
@@ -75,7 +74,7 @@ final class ProbeModel {
         }
     }
 
-    void endBlock(BlockContext block) throws InvalidProtocolBufferException {
+    void endBlock(BlockContext block) {
         for (Message message : block.listSent()) {
             if (!message.body().hasProbe()) {
                 continue;

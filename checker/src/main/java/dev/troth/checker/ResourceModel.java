@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -43,6 +44,9 @@ final class ResourceModel {
 
     /** Rules version 1 may have discarded the commitments before this time, with their energy. */
     long discardedUntilMillis;
+
+    /** What {@link #declined} and {@link #declinedClaims} held for rounds whose models are released. */
+    private final Map<Window, Long> finalDeclinedKw = new HashMap<>();
 
     private final StepFunction claimedKw = new StepFunction();
     private StepFunction scheduleOffsetKw = new StepFunction();
@@ -160,6 +164,21 @@ final class ResourceModel {
     void claimDeclined(int sign) {
         declined.forEach(pledge -> claim(pledge.window, sign * pledge.claimedKw));
         declinedClaims.forEach(claim -> claim(claim.window, sign * claim.getUnusableKw()));
+        finalDeclinedKw.forEach((window, kw) -> claim(window, sign * kw));
+    }
+
+    /** Keeps only the amounts of the declines in {@code roundIds}, which no later event changes. */
+    void releaseDeclines(Set<String> roundIds) {
+        Predicate<LocalPledge> isFinalPledge = pledge -> roundIds.contains(pledge.roundId);
+        declined.stream()
+                .filter(isFinalPledge)
+                .forEach(pledge -> finalDeclinedKw.merge(pledge.window, pledge.claimedKw, Long::sum));
+        declined.removeIf(isFinalPledge);
+        Predicate<LocalClaim> isFinalClaim = claim -> roundIds.contains(claim.roundId);
+        declinedClaims.stream()
+                .filter(isFinalClaim)
+                .forEach(claim -> finalDeclinedKw.merge(claim.window, claim.getUnusableKw(), Long::sum));
+        declinedClaims.removeIf(isFinalClaim);
     }
 
     /** {@code hypothesis} changes the claims if its argument is 1, and restores them if -1. */

@@ -1,12 +1,12 @@
 package dev.troth.checker;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.RetirementState;
 import dev.troth.proto.StreamControl;
 import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -54,8 +54,8 @@ final class RetirementModel {
         }
     }
 
-    void endBlock(BlockContext block) throws InvalidProtocolBufferException {
-        for (BlockContext.Message message : block.listSent()) {
+    void endBlock(List<BlockContext.Message> sent) {
+        for (BlockContext.Message message : sent) {
             if (closedIds.contains(message.peerId())) {
                 violations.add(
                         Check.RETIREMENT, "%s extended its ended stream to %s", organizationId, message.peerId());

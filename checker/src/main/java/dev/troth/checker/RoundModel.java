@@ -28,6 +28,7 @@ import dev.troth.proto.RoundTerms;
 import dev.troth.proto.TakenVote;
 import dev.troth.proto.Vote;
 import dev.troth.proto.Votes;
+import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one round's log at its home, and checks each event against those before it. */
-final class RoundModel {
+final class RoundModel implements ReachabilityScan.Round {
 
     static final long MAX_DELIVERY_MARGIN_MILLIS = 5_000;
     private static final long ACTIVATION_MARGIN_MILLIS = 1_500;
@@ -105,6 +106,7 @@ final class RoundModel {
     private @Nullable RoundSolver solver;
 
     private long noticeDeadlineMillis = Long.MAX_VALUE;
+    private boolean isFinal;
 
     RoundModel(String id, RoundOpened opened, HomeModel home, Violations violations) {
         this.id = id;
@@ -123,6 +125,30 @@ final class RoundModel {
         this.confirmations = version2 && closing == null ? new ConfirmationModel(this, violations) : null;
         this.settlement = version2 ? new SettlementModel(this, violations) : null;
         this.hashes = version2 ? new RoundHashChain(id, terms, violations) : null;
+    }
+
+    @Override
+    public String getRoundId() {
+        return id;
+    }
+
+    @Override
+    public Window getWindow() {
+        return terms.getWindow();
+    }
+
+    @Override
+    public boolean countsAsReachable(String ownerId) {
+        return warnings != null && !warnings.unreachableIds.contains(ownerId);
+    }
+
+    @Override
+    public boolean isFinal() {
+        return isFinal;
+    }
+
+    void markFinal() {
+        isFinal = true;
     }
 
     /** Takes every event, {@code opened} included. {@code sender} is the organization whose message caused it, if any. */

@@ -13,6 +13,7 @@ import dev.troth.protocol.Identifiers;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that an owner expires an acknowledgement when its {@code valid_for} has passed, and only then. A timely renewal
@@ -63,13 +64,18 @@ final class ValidityChecker {
         changesByName.clear();
     }
 
-    /** Call it at the end of the log, when every timer that was due by {@code timeMillis} has fired. */
-    void checkExpiredBy(long timeMillis) {
-        expiryMillisByName.forEach((name, expiryMillis) -> {
-            LocalPledge pledge = pledgesByName.get(name);
-            if (expiryMillis <= timeMillis && pledge != null && !pledge.isCancelled()) {
-                violations.add(WARNINGS, "the acknowledgement of %s did not expire at %d", name, expiryMillis);
+    /** Call it once {@code roundIds} are final. Every timer that was due by {@code timeMillis} must have fired. */
+    void checkExpiredBy(Set<String> roundIds, long timeMillis) {
+        expiryMillisByName.entrySet().removeIf(entry -> {
+            LocalPledge pledge = pledgesByName.get(entry.getKey());
+            if (pledge == null || !roundIds.contains(pledge.roundId)) {
+                return false;
             }
+            if (entry.getValue() <= timeMillis && !pledge.isCancelled()) {
+                violations.add(
+                        WARNINGS, "the acknowledgement of %s did not expire at %d", pledge.name, entry.getValue());
+            }
+            return true;
         });
     }
 

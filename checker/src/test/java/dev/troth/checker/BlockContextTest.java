@@ -37,10 +37,11 @@ class BlockContextTest {
                         .setSender("home")
                         .addBatches(createBatch(release.build().toByteString())));
         var context = new BlockContext(
-                HEADER,
-                ArchivedBlock.newBuilder()
-                        .setBlock(block.build().toByteString())
-                        .build(),
+                DecodedBlock.decode(
+                        HEADER,
+                        ArchivedBlock.newBuilder()
+                                .setBlock(block.build().toByteString())
+                                .build()),
                 new HashMap<>(),
                 new RetirementModel("home", new Violations()));
 
@@ -53,19 +54,15 @@ class BlockContextTest {
     @Test
     void rejectsAMalformedMessageOfTheOrganizationToItself() throws Exception {
         var outgoing = OutgoingBatch.newBuilder().setReceiver("own").setBatch(MALFORMED);
-        var context = new BlockContext(
-                HEADER,
-                ArchivedBlock.newBuilder().addOutgoing(outgoing).build(),
-                new HashMap<>(),
-                new RetirementModel("home", new Violations()));
 
-        assertThatThrownBy(() -> context.delivers(StreamMessage.KindCase.RELEASE_LOCKS, createPledge(1)))
+        assertThatThrownBy(() -> DecodedBlock.decode(
+                        HEADER, ArchivedBlock.newBuilder().addOutgoing(outgoing).build()))
                 .isInstanceOf(InvalidProtocolBufferException.class);
     }
 
     private static LocalPledge createPledge(int number) {
-        var pledge =
-                new LocalPledge("home:round", null, Window.getDefaultInstance(), PledgeTerms.getDefaultInstance(), 0);
+        var pledge = new LocalPledge(
+                "pledge", "home:round", null, Window.getDefaultInstance(), PledgeTerms.getDefaultInstance(), 0);
         pledge.number = number;
         return pledge;
     }

@@ -48,6 +48,9 @@ public final class Evidence {
     private static final String LATER_BLOCKS_FILE = "later-blocks";
     private static final String REPLICAS_DIRECTORY = "replicas";
 
+    /** About 60,000 pledges. */
+    private static final long EPOCH_BYTES = 64 << 20;
+
     private final Path directory;
     private final Path historiesDirectory;
     private final Path logsDirectory;
@@ -139,12 +142,11 @@ public final class Evidence {
                 logs.add(new ReplicaLog(id, file.getFileName().toString(), () -> readBlocks(file)));
             }
         }
-        Map<String, Iterator<ArchivedBlock>> laterBlocks = new ConcurrentHashMap<>();
         return configure
-                .apply(new HistoryChecker(federation))
-                .withSettledBy(settledByMillis)
-                .withLaterBlocks((id, _) ->
-                        laterBlocks.computeIfAbsent(id, _ -> readBlocks(logsDirectory.resolve(id, LATER_BLOCKS_FILE))))
+                .apply(new HistoryChecker(federation)
+                        .withSettledBy(settledByMillis)
+                        .withLaterBlocks((id, _) -> readBlocks(logsDirectory.resolve(id, LATER_BLOCKS_FILE)))
+                        .withStreaming(EPOCH_BYTES))
                 .check(history, logs);
     }
 

@@ -21,6 +21,7 @@ public final class RecordWriter<T> implements AutoCloseable {
     private final Encoder<T> encoder;
     private final OutputStream frame;
     private final CodedOutputStream output;
+    private boolean closed;
 
     public RecordWriter(Path file, Encoder<T> encoder) {
         this.file = file;
@@ -47,6 +48,10 @@ public final class RecordWriter<T> implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
         try (frame) {
             output.flush();
         } catch (IOException exception) {

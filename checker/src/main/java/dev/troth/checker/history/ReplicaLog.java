@@ -5,6 +5,6 @@ import dev.troth.proto.ArchivedBlock;
 /**
  * Consecutive certified blocks of one replica.
  *
- * @param blocks iterated once, so it may fetch them on demand
+ * @param blocks may be read on demand. A streaming check iterates the longest log twice
  */
 public record ReplicaLog(String organizationId, String replicaId, Iterable<ArchivedBlock> blocks) {}

@@ -18,7 +18,7 @@ abstract class CheckerScenario {
     }
 
     void assertViolation(Check check, String detail) {
-        assertThat(run.createChecker().check(run.history, run.getLogs()).violations())
+        assertThat(run.createChecker().checkBothWays(run.history, run.getLogs()).violations())
                 .anyMatch(violation ->
                         violation.check() == check && violation.detail().contains(detail));
     }

@@ -24,7 +24,7 @@ class ConsistentCutTest extends CheckerScenario {
 
     @Test
     void namesALogThatLacksWhatItsPeerHasReceived() {
-        CheckReport report = createChecker().check(run.history, cutLog("east", findOfferHeight() - 1));
+        CheckReport report = createChecker().checkBothWays(run.history, cutLog("east", findOfferHeight() - 1));
 
         assertThat(report.violations())
                 .contains(new Violation(Check.NO_DOUBLE_COUNT, "round home:main counts east:a, which has no escrow"))
@@ -64,7 +64,7 @@ class ConsistentCutTest extends CheckerScenario {
 
         run.history.record(
                 new Observation.EffectFeedRead("east", earlierPages, height - 1, /* includesWarnings= */ true));
-        assertThat(createChecker().check(run.history, run.getLogs()).violations())
+        assertThat(createChecker().checkBothWays(run.history, run.getLogs()).violations())
                 .isEmpty();
 
         run.history.record(new Observation.EffectFeedRead("east", earlierPages, height, /* includesWarnings= */ true));
@@ -78,7 +78,7 @@ class ConsistentCutTest extends CheckerScenario {
     private CheckReport checkWithLaterBlocks(List<ReplicaLog> logs) {
         return createChecker()
                 .withLaterBlocks((id, height) -> run.getBlocks(id).listIterator((int) height - 1))
-                .check(run.history, logs);
+                .checkBothWays(run.history, logs);
     }
 
     private int findOfferHeight() {

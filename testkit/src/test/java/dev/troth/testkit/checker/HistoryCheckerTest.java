@@ -45,7 +45,7 @@ class HistoryCheckerTest extends CheckerScenario {
         run.otherReplicas.add(
                 new ReplicaLog("east", "replica-1", run.getBlocks("east").subList(3, 5)));
 
-        CheckReport report = run.createChecker().withReplay(LogReplay::new).check(run.history, run.getLogs());
+        CheckReport report = run.createChecker().withReplay(LogReplay::new).checkBothWays(run.history, run.getLogs());
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.finalizedRoundCount()).isEqualTo(4);
@@ -200,7 +200,7 @@ class HistoryCheckerTest extends CheckerScenario {
                 event -> event.getEscrowBuilder().getRecordedBuilder().setSubject("somebody-else"));
         assertThat(run.createChecker()
                         .withReplay(LogReplay::new)
-                        .check(run.history, run.getLogs())
+                        .checkBothWays(run.history, run.getLogs())
                         .violationCounts())
                 .containsOnlyKeys(Check.VERIFIABLE_LOG);
     }

@@ -23,7 +23,7 @@ class RetirementCheckerTest extends CheckerScenario {
     void passesACorrectRun() {
         assertThat(run.createChecker()
                         .withReplay(LogReplay::new)
-                        .check(run.history, run.getLogs())
+                        .checkBothWays(run.history, run.getLogs())
                         .violations())
                 .isEmpty();
     }

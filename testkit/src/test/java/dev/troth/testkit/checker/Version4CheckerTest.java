@@ -36,7 +36,7 @@ class Version4CheckerTest extends CheckerScenario {
     void passesACorrectRun() {
         List.of("home", "east", "west").forEach(id -> run.recordFeed(id, List::of));
 
-        CheckReport report = run.createChecker().withReplay(LogReplay::new).check(run.history, run.getLogs());
+        CheckReport report = run.createChecker().withReplay(LogReplay::new).checkBothWays(run.history, run.getLogs());
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.finalizedRoundCount()).isEqualTo(5);
