@@ -38,6 +38,8 @@
 [resource-ceiling](resource-ceiling.md), [resource-view-contradicts-write](resource-view-contradicts-write.md), [retirement](retirement.md),
 [stale-admin-put](stale-admin-put.md), [unused-budget-blocks-round](unused-budget-blocks-round.md)
 
+- [outage-blocks-pledges](outage-blocks-pledges.md): an outage lowers the schedule through a proxy agent, which every released fold enforces.
+
 ## Effects and notices
 
 [acknowledgement-deadline-after-the-stand-down-limit](acknowledgement-deadline-after-the-stand-down-limit.md), [acknowledgement-expiry](acknowledgement-expiry.md),

@@ -303,10 +303,18 @@ class Client:
         return int(self._send_request(request)["delivery_version"])
 
     def decline_resource(self, name: str, window: Window, reason: str = "") -> DeclineResult:
-        """Declines or withdraws everything in `window`. Repeat it while the result has `failures` or `has_more`."""
+        """Reports an outage: ends everything in `window`, and lowers the schedule there.
+
+        Repeat it while the result has `failures` or `has_more`.
+        """
         body = {"window": window, "reason": reason}
         request = Request("POST", _build_target("resources", name, "decline"), "declined", body)
         return cast(DeclineResult, self._send_request(request))
+
+    def restore_resource(self, name: str, window: Window) -> Resource:
+        """Ends an outage for `window`, so that the resource admits pledges there again."""
+        request = Request("POST", _build_target("resources", name, "restore"), "id", {"window": window})
+        return cast(Resource, self._send_request(request))
 
     def _await_home_answer(self, request: Request, is_pending: Callable[[Pledge], bool]) -> Pledge:
         """Repeats the request while the home has not answered. The server holds each attempt for 5 s."""

@@ -297,6 +297,7 @@ class DeclineResult(TypedDict):
     withdrawn: list[str]
     failures: list[DeclineFailure]
     has_more: NotRequired[bool]
+    unavailable: NotRequired[bool]
 
 
 class EffectNotice(TypedDict):

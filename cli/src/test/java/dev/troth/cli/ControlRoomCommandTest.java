@@ -106,6 +106,23 @@ class ControlRoomCommandTest {
     }
 
     @Test
+    void refusesPledgesInAnOutageUntilItEnds() {
+        commands.succeed("resource put org-01:repaired --capacity 5MW");
+        commands.succeed("open org-01:repaired --target 1MW --deadline +1h --window +2h/1h");
+        String pledgeOptions = " --resource org-01:repaired --power 1MW";
+
+        assertThat(commands.succeed("outage org-01:repaired --window +0s/1d"))
+                .contains("New pledges there are refused");
+        assertThat(commands.run("pledge org-01:repaired during" + pledgeOptions).err())
+                .contains("INSUFFICIENT_CAPACITY");
+
+        assertThat(commands.succeed("outage org-01:repaired --window +1h/1d --end"))
+                .contains("org-01:repaired has 5 MW free");
+        assertThat(commands.succeed("pledge org-01:repaired after" + pledgeOptions))
+                .contains("ACCEPTED");
+    }
+
+    @Test
     void refusesAnOutageOfAnotherOrganizationsResource() {
         finalizeRound("tripped");
         commands.succeed("resource put org-02:tripped-a --capacity 1MW");

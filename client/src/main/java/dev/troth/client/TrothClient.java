@@ -47,6 +47,7 @@ import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RestoreResourceRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
@@ -342,9 +343,14 @@ public final class TrothClient implements AutoCloseable {
         return write(TrothGrpc.getReportDeliveryMethod(), request, FinalRefusals.NONE);
     }
 
-    /** Declines or withdraws everything that a resource has in a window. Repeat it while the response has failures or {@code has_more}. */
+    /** Reports an outage: ends everything that a resource has in a window, and lowers its schedule there. Repeat it while the response has failures or {@code has_more}. */
     public CompletableFuture<DeclineResourceResponse> declineResource(DeclineResourceRequest request) {
         return write(TrothGrpc.getDeclineResourceMethod(), request, FinalRefusals.NONE);
+    }
+
+    /** Ends an outage for a window, so that the resource admits pledges there again. */
+    public CompletableFuture<Resource> restoreResource(RestoreResourceRequest request) {
+        return write(TrothGrpc.getRestoreResourceMethod(), request, FinalRefusals.NONE);
     }
 
     /** Generates the secret here unless the request has one, so that every attempt registers the same token. */

@@ -25,6 +25,7 @@ import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.Window;
 import dev.troth.protocol.json.Json;
 import java.time.Duration;
 import java.time.Instant;
@@ -129,7 +130,10 @@ public final class EffectsCommand extends ClientCommand {
             case WARNING_REASON_CONDITION_AT_RISK -> "its condition needs an effect that is not assured";
             case WARNING_REASON_TARGET_AT_RISK -> "its round needs an effect that is not assured";
             case WARNING_REASON_CLEARED -> "cleared, the previous warning no longer applies";
-            case WARNING_REASON_STAND_DOWN -> "it ends early";
+            case WARNING_REASON_STAND_DOWN ->
+                warning.getStandDownAtMillis() <= warning.getWindow().getStartMillis()
+                        ? "its round stands down before it starts, so do not deliver it"
+                        : "it ends early";
             case WARNING_REASON_UNSPECIFIED, UNRECOGNIZED -> "reason=" + warning.getReasonValue();
         };
         return Text.sanitize("WARNING about %s on %s: %s; round %s%s%s%s"
@@ -151,12 +155,16 @@ public final class EffectsCommand extends ClientCommand {
     }
 
     private static String describe(Effect effect) {
+        Window.Builder delivery = effect.getWindow().toBuilder();
+        if (effect.getStandDownAtMillis() > delivery.getStartMillis()) {
+            delivery.setEndMillis(Math.min(effect.getStandDownAtMillis(), delivery.getEndMillis()));
+        }
         return Text.sanitize("%s: %s delivers %s during %s for %s%s%s%s"
                 .formatted(
                         effect.getId(),
                         effect.getResource(),
                         formatPower(effect.getKw()),
-                        Text.formatWindow(effect.getWindow()),
+                        Text.formatWindow(delivery.build()),
                         effect.getRoundId(),
                         effect.getPricePerMwh() == 0 ? "" : " at " + effect.getPricePerMwh() + " per MWh",
                         effect.getLate() ? " (late)" : "",

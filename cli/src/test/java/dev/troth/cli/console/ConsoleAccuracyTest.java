@@ -200,7 +200,7 @@ class ConsoleAccuracyTest extends ConsoleScenario {
                 .build()));
         respondToEffect(home, "org-01:kept", EFFECT_RESPONSE_DECLINED);
         respondToEffect(home, "org-01:reassigned", EFFECT_RESPONSE_DECLINED);
-        browser.waitForText("#deliveries", "org-01:kept Declined", "org-01:reassigned Declined");
+        browser.waitForText("#cancelled", "org-01:kept Declined", "org-01:reassigned Declined");
     }
 
     @Test

@@ -78,11 +78,9 @@ class ConsoleEffectsTest extends ConsoleScenario {
 
         respondToEffect(home, "org-01:mill", EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
         browser.clickControl("Deliveries");
-        browser.waitForText(
-                "#deliveries",
-                "40 MW org-01:trip org-01:battery Condition lost No response",
-                "20 MW org-01:trip org-01:mill Issued; round below target Acknowledged");
-        browser.waitForNoText("#deliveries", "org-02:factory");
+        browser.waitForText("#cancelled", "40 MW org-01:trip org-01:battery Condition lost No response");
+        browser.waitForText("#deliveries", "20 MW org-01:trip org-01:mill Issued; round below target Acknowledged");
+        browser.waitForNoText("#deliveries", "org-02:factory", "org-01:battery");
     }
 
     @Test

@@ -1,13 +1,18 @@
 package dev.troth.cli.console;
 
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.cli.CommandRunner;
 import dev.troth.proto.Role;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -21,7 +26,8 @@ class ConsoleStandbyTest extends ConsoleScenario {
         browser.waitForText("h1", "Rounds");
 
         browser.setFragment("#/deliveries");
-        browser.waitForText("#deliveries tbody tr:last-child", "Declined");
+        browser.waitForText("#cancelled tbody", "org-02:covered-a Declined");
+        browser.waitForNoText("#deliveries", "org-02:covered-a");
         browser.setFragment("#/rounds/" + roundId);
         browser.waitForText(
                 "main",
@@ -44,6 +50,54 @@ class ConsoleStandbyTest extends ConsoleScenario {
             browser.setFragment("#/decided");
             browser.waitForText("main tbody tr:first-child", "Finalized, stand-down unconfirmed", "org-02");
         });
+    }
+
+    @Test
+    void showsTheRealEndOfAnEffectThatAStandDownShortensOrCancels() {
+        Instant start = Instant.now().truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(2));
+        String roundId = finalizeRound("shortened", start + "/1h");
+        signIn(PARTICIPANT, cluster.getOrganization(PARTICIPANT).adminToken());
+        browser.waitForText("h1", "Rounds");
+        browser.setFragment("#/deliveries");
+        String row = "[data-key='org-02:shortened-a']";
+        String listActive = "effects --active --resource org-02:shortened-a";
+
+        runCommand("end " + roundId + " --reason test --at " + start.plusSeconds(1_200));
+        browser.waitForText("#deliveries " + row, "00:00–00:20", "Ends early");
+        assertThat(runCommand(listActive))
+                .contains("org-02:shortened-a", "00:20")
+                .doesNotContain("01:00");
+
+        runCommand("end " + roundId + " --reason test --at " + start.minusSeconds(60));
+        browser.waitForText("#cancelled " + row, "Stood down");
+        browser.waitForElementCount("#cancelled " + row + " s", 1);
+        browser.waitForNoText("#deliveries", "org-02:shortened-a");
+        assertThat(runCommand(listActive)).isEmpty();
+        browser.setFragment("#/resources/shortened-a");
+        browser.waitForText("#holders", "Consumed Stood down");
+    }
+
+    @Test
+    void freesNoPowerInAnOperatorsOutageUntilItEnds() {
+        putResource(participant, "tripped");
+        signIn(PARTICIPANT, createToken(participant, "outage-desk", Role.ROLE_OPERATOR));
+        browser.waitForText("h1", "Rounds");
+        browser.setFragment("#/resources/tripped");
+        String end = LocalDate.now(ZoneOffset.UTC).plusDays(2) + " 12:00";
+        browser.fillField("#free [name=start]", LocalDate.now(ZoneOffset.UTC).plusDays(2) + " 11:00");
+        browser.fillField("#free [name=end]", end);
+        browser.clickControl("Check");
+        browser.waitForText("#free", "100 MW can be pledged firm");
+
+        browser.clickControl("Report an outage…");
+        browser.waitForElementCount("[name=reason]:focus", 1);
+        browser.pressKeys("trip", Keys.TAB, "now", Keys.TAB, end, Keys.ENTER);
+        browser.waitForText("dialog", "New pledges in this window are refused.");
+        browser.waitForNoText("#free", "100 MW");
+        browser.waitForText("#free", "0 MW can be pledged firm");
+
+        browser.clickControl("End an outage in this window");
+        browser.waitForText("dialog", "The outage has ended for this window.", "100 MW can be pledged firm.");
     }
 
     @Test
@@ -106,7 +160,7 @@ class ConsoleStandbyTest extends ConsoleScenario {
         return roundId;
     }
 
-    private static void runCommand(String command) {
-        new CommandRunner(cluster.getDirectory()).succeed(command);
+    private static String runCommand(String command) {
+        return new CommandRunner(cluster.getDirectory()).succeed(command);
     }
 }

@@ -187,7 +187,10 @@ final class EffectReads {
                     for (Effect effect : unended.getEffectsList()) {
                         PledgeView pledge =
                                 Objects.requireNonNull(queries.getPledge(Identifiers.getName(effect.getId())));
-                        if (poll.includesLost() ? pledge.hasCommitment(nowMillis) : pledge.isInForce(nowMillis)) {
+                        // A stand-down at or before the start leaves nothing to deliver.
+                        long firstMillis =
+                                Math.max(nowMillis, effect.getWindow().getStartMillis());
+                        if (poll.includesLost() ? pledge.hasCommitment(nowMillis) : pledge.isInForce(firstMillis)) {
                             active.addEffects(effect.toBuilder().setStandDownAtMillis(pledge.getStandDownAtMillis()));
                         }
                     }

@@ -12,13 +12,18 @@ import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.PledgeStatus;
+import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RestoreResourceRequest;
+import dev.troth.proto.Window;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,27 +32,36 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One request to end everything that a resource has in a window. Each step is an ordinary call of the API, with its limits. */
+/**
+ * One request to end everything that a resource has in a window, and to lower its schedule there so that it admits no
+ * pledge. Each step is an ordinary call of the API, with its limits.
+ */
 final class ResourceOutage {
     private static final int MAX_PLEDGE_COUNT = 100;
 
     private final TrothService service;
+    private final ReplicaService replica;
+    private final ScanQueue scans;
     private final Caller caller;
     private final DeclineResourceRequest request;
     private final String resourceId;
     private final DeclineResourceResponse.Builder response = DeclineResourceResponse.newBuilder();
 
-    ResourceOutage(TrothService service, Caller caller, DeclineResourceRequest request, String organizationId) {
-        Parameters.requireName("name", request.getName());
-        ApiError invalid = Validation.validateWindow(request.getWindow());
-        if (invalid != null) {
-            throw new ApiException(invalid);
-        }
+    ResourceOutage(
+            TrothService service,
+            ReplicaService replica,
+            ScanQueue scans,
+            Caller caller,
+            DeclineResourceRequest request) {
+        requireValid(request.getName(), request.getWindow());
+        String organizationId = replica.getOrganizationId();
+        this.replica = replica;
+        this.scans = scans;
         this.service = service;
         this.caller = caller;
         this.request = request;
         resourceId = Identifiers.join(organizationId, request.getName());
-        invalid = Validation.validateCommand(
+        ApiError invalid = Validation.validateCommand(
                 Command.newBuilder()
                         .setRespondToEffect(createDecline(resourceId))
                         .build(),
@@ -57,28 +71,100 @@ final class ResourceOutage {
         }
     }
 
-    /** The feed is read second, so a pledge whose effect is issued between the reads is in both. */
-    CompletableFuture<DeclineResourceResponse> endPledges(ReplicaService replica, ScanQueue scans) {
+    /** Ends or shortens an outage. It restores no pledge. */
+    static CompletableFuture<Resource> restoreResource(
+            TrothService service, Caller caller, RestoreResourceRequest request) {
+        requireValid(request.getName(), request.getWindow());
+        return new ScheduleUpdate(service, caller, request.getName())
+                .applySchedule(resource -> OutageSchedules.restoreCapacity(resource, request.getWindow()))
+                .thenCompose(_ -> service.getResource(
+                        caller,
+                        GetResourceRequest.newBuilder()
+                                .setName(request.getName())
+                                .setStartMillis(request.getWindow().getStartMillis())
+                                .setEndMillis(request.getWindow().getEndMillis())
+                                .build()));
+    }
+
+    private static void requireValid(String name, Window window) {
+        Parameters.requireName("name", name);
+        ApiError invalid = Validation.validateWindow(window);
+        if (invalid != null) {
+            throw new ApiException(invalid);
+        }
+    }
+
+    /** The schedule is lowered last, because the state machine refuses one below what is held. */
+    CompletableFuture<DeclineResourceResponse> reportOutage() {
+        return listPledges()
+                .thenCompose(this::endPledges)
+                .thenCompose(_ -> lowerSchedule().exceptionally(this::addScheduleFailure))
+                .thenApply(_ -> response.setUnavailable(response.getFailuresCount() == 0 && !response.getHasMore())
+                        .build());
+    }
+
+    /**
+     * Returns the round id of each pledge by its id, and null for an issued effect. The feed is read second, so a pledge
+     * whose effect is issued between the reads is in both.
+     */
+    private CompletableFuture<Map<String, @Nullable String>> listPledges() {
         // The scan follows a linearizable read, so it needs no round trip during its turn.
         return replica.readCertified(false, () -> true)
                 .thenCompose(
                         _ -> scans.runScan(caller.getTokenName(), () -> replica.read(true, this::listUnissuedPledges)))
                 // A former agent can still read the feed, but not all that the resource has.
                 .thenApply(pledges -> pledges.orElseThrow(() -> ResourceScope.createDenial("resource " + resourceId)))
-                .thenCompose(roundIdsByPledge -> collectEffectIds(new LinkedHashSet<>(), "")
-                        .thenCompose(pledgeIds -> {
-                            pledgeIds.addAll(roundIdsByPledge.keySet());
-                            response.setHasMore(pledgeIds.size() > MAX_PLEDGE_COUNT);
-                            List<CompletableFuture<DeclineResourceResponse>> results = pledgeIds.stream()
-                                    .limit(MAX_PLEDGE_COUNT)
-                                    .map(id -> endPledge(id, roundIdsByPledge.get(id)))
-                                    .toList();
-                            return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                                    .thenApply(_ -> {
-                                        results.forEach(result -> response.mergeFrom(result.resultNow()));
-                                        return response.build();
-                                    });
+                .thenCompose(unissued -> collectEffectIds(new LinkedHashSet<>(), "")
+                        .thenApply(effectIds -> {
+                            Map<String, @Nullable String> roundIdsByPledge = new LinkedHashMap<>();
+                            effectIds.forEach(id -> roundIdsByPledge.put(id, null));
+                            roundIdsByPledge.putAll(unissued);
+                            return roundIdsByPledge;
                         }));
+    }
+
+    private CompletableFuture<Void> endPledges(Map<String, @Nullable String> roundIdsByPledge) {
+        response.setHasMore(roundIdsByPledge.size() > MAX_PLEDGE_COUNT);
+        List<CompletableFuture<DeclineResourceResponse>> results = roundIdsByPledge.keySet().stream()
+                .limit(MAX_PLEDGE_COUNT)
+                .map(id -> endPledge(id, roundIdsByPledge.get(id)))
+                .toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> results.forEach(result -> response.mergeFrom(result.resultNow())));
+    }
+
+    /**
+     * A capacity of 0 proves that nothing in the window can take effect. It is refused beside a pledge that has not ended, and
+     * beside a commitment that a stand-down ends before the outage.
+     */
+    private CompletableFuture<Void> lowerSchedule() {
+        var update = new ScheduleUpdate(service, caller, request.getName());
+        return update.applySchedule(resource -> OutageSchedules.lowerToZero(resource, request.getWindow()))
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.ERROR_CODE_CAPACITY_IN_USE)
+                        ? lowerScheduleToHeld(update)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** What is held can include a pledge that was admitted during this request. */
+    private CompletableFuture<Void> lowerScheduleToHeld(ScheduleUpdate update) {
+        var time = new OrganizationTime(replica);
+        return update.applySchedule(
+                        resource -> OutageSchedules.lowerToHeld(resource, request.getWindow(), time.getBlockMillis()))
+                .thenCompose(_ -> listPledges())
+                .thenAccept(remaining -> {
+                    response.getFailuresList().forEach(failure -> remaining.remove(failure.getPledgeId()));
+                    response.setHasMore(response.getHasMore() || !remaining.isEmpty());
+                });
+    }
+
+    private @Nullable Void addScheduleFailure(Throwable failure) {
+        ApiError error = Futures.toApiError(failure);
+        response.addFailuresBuilder()
+                .setError(error.toBuilder()
+                        .setMessage(
+                                "the schedule of resource " + resourceId + " was not lowered: " + error.getMessage()));
+        return null;
     }
 
     /** Returns their round ids by pledge id, or nothing if the resource is not the caller's. */

@@ -69,6 +69,7 @@ import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RestoreResourceRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
@@ -420,8 +421,12 @@ public final class TrothService {
                 caller,
                 Permission.RESPOND,
                 REQUEST_COST,
-                () -> new ResourceOutage(this, caller, request, replica.getOrganizationId())
-                        .endPledges(replica, scans));
+                () -> new ResourceOutage(this, replica, scans, caller, request).reportOutage());
+    }
+
+    public CompletableFuture<Resource> restoreResource(Caller caller, RestoreResourceRequest request) {
+        return access.runCommand(
+                caller, Permission.RESPOND, REQUEST_COST, () -> ResourceOutage.restoreResource(this, caller, request));
     }
 
     /** An older block would ignore the command or the field. */

@@ -20,7 +20,7 @@ const INTERVAL_MILLIS = 3000;
 const PAGE_SIZE = 20;
 
 const COLUMNS = [
-  { title: 'Delivery', render: (row) => html.div({ class: 'wrapped' }, formatWindow(row.window)) },
+  { title: 'Delivery', render: renderWindow },
   { title: 'Resource', isWrapped: true, render: (row) => renderResourceLink(row.resource) },
   { title: 'Power', isNumeric: true, render: (row) => formatPower(row.kw) },
   { title: 'Round', isWrapped: true, render: (row) => renderRoundLink(row.roundId) },
@@ -30,19 +30,19 @@ const COLUMNS = [
   { title: 'Warning', isWrapped: true, render: ({ warning }) => html.span({ class: 'warning' }, warning) },
 ];
 
-/** The current and coming deliveries of the user's resources, in all rounds. */
+/** The deliveries that the user's resources must still make, in all rounds, and below them the cancelled ones. */
 export class DeliveryPage {
   title = 'Deliveries';
   #session;
   #feed;
   #poller;
-  #firstIndex = 0;
+  #firstIndexes = { due: 0, cancelled: 0 };
 
   constructor(session) {
     this.#session = session;
     this.#feed = new EffectFeed(session);
     this.#poller = session.startPoller(
-      () => this.#readPermittedPage(),
+      () => this.#readPermittedPages(),
       () => INTERVAL_MILLIS,
     );
   }
@@ -50,17 +50,20 @@ export class DeliveryPage {
   render() {
     const { caller, organization_id: organizationId } = this.#session.status;
     const owner = this.#session.isAgent() ? `agent ${caller.subject}` : organizationId;
+    const cancelled = this.#poller.value?.cancelled;
     return [
       renderPageHeader(this.title),
       renderPanel(
         { id: 'deliveries', title: `Current and coming effects for ${owner}` },
-        renderLoaded(this.#poller, (page) => this.#renderPage(page)),
+        renderLoaded(this.#poller, (pages) => this.#renderPage('due', pages.due)),
         html.footer('A deferred effect is listed once it is issued or cancelled.'),
       ),
+      cancelled?.totalCount > 0 &&
+        renderPanel({ id: 'cancelled', title: 'Cancelled or stood down' }, this.#renderPage('cancelled', cancelled)),
     ];
   }
 
-  #renderPage({ rows, firstIndex, totalCount }) {
+  #renderPage(group, { rows, firstIndex, totalCount }) {
     if (totalCount === 0) {
       return renderEmptyState('No effect.');
     }
@@ -69,35 +72,40 @@ export class DeliveryPage {
       renderTable(COLUMNS, rows),
       renderPageControls(
         `${formatInteger(firstIndex + 1)}–${formatInteger(endIndex)} of ${formatInteger(totalCount)}`,
-        firstIndex > 0 ? () => this.#moveTo(firstIndex - PAGE_SIZE) : null,
-        endIndex < totalCount ? () => this.#moveTo(endIndex) : null,
+        firstIndex > 0 ? () => this.#moveTo(group, firstIndex - PAGE_SIZE) : null,
+        endIndex < totalCount ? () => this.#moveTo(group, endIndex) : null,
       ),
     ];
   }
 
-  #moveTo(firstIndex) {
-    this.#firstIndex = firstIndex;
+  #moveTo(group, firstIndex) {
+    this.#firstIndexes[group] = firstIndex;
     this.#poller.refresh();
   }
 
   /** The feed keeps the effects of a resource that no longer lists the agent, until it is read again from its start. */
-  async #readPermittedPage() {
+  async #readPermittedPages() {
     try {
-      return await this.#readPage();
+      return await this.#readPages();
     } catch (error) {
       if (error.code !== 'PERMISSION_DENIED') {
         throw error;
       }
       this.#feed = new EffectFeed(this.#session);
-      return this.#readPage();
+      return this.#readPages();
     }
   }
 
-  /** The feed has no acknowledgements, so the pledge of each visible row is read too. */
-  async #readPage() {
+  async #readPages() {
     await this.#feed.readNewEntries();
     const effects = this.#feed.listComingEffects();
-    const firstIndex = this.#firstIndex < effects.length ? this.#firstIndex : 0;
+    const [due, cancelled] = await Promise.all(['due', 'cancelled'].map((group) => this.#readPage(group, effects[group])));
+    return { due, cancelled };
+  }
+
+  /** The feed has no acknowledgements, so the pledge of each visible row is read too. */
+  async #readPage(group, effects) {
+    const firstIndex = this.#firstIndexes[group] < effects.length ? this.#firstIndexes[group] : 0;
     const readRow = async (effect) => {
       const pledge = await this.#session.sendRequest(
         encodeUrl`/v1/rounds/${effect.roundId}/pledges/${getName(effect.id)}`,
@@ -105,6 +113,8 @@ export class DeliveryPage {
       this.#feed.applyResponse(effect, pledge);
       return {
         ...effect,
+        window: this.#feed.getDeliveryWindow(effect),
+        isCancelled: group === 'cancelled',
         state: this.#feed.describeEffect(effect),
         response: describeResponse(pledge, true),
         warning: this.#feed.describeWarning(effect),
@@ -113,4 +123,10 @@ export class DeliveryPage {
     const rows = await Promise.all(effects.slice(firstIndex, firstIndex + PAGE_SIZE).map(readRow));
     return { rows, firstIndex, totalCount: effects.length };
   }
+}
+
+/** The first column marks a cancelled row, because a narrow screen hides the effect's state. */
+function renderWindow({ window, isCancelled }) {
+  const text = formatWindow(window);
+  return html.div({ class: 'wrapped' }, isCancelled ? html.s(text) : text);
 }

@@ -9,6 +9,7 @@ const PAGE_SIZE = 10_000;
 
 /** In order of precedence. */
 const DESCRIPTION_BY_REASON = {
+  STAND_DOWN: { tone: 'critical', label: 'Stood down' },
   DECLINED: { tone: 'critical', label: 'Declined' },
   EXPIRED: { tone: 'critical', label: 'Expired' },
   CONDITION_LOST: { tone: 'critical', label: 'Condition lost' },
@@ -46,7 +47,7 @@ export class EffectFeed {
         this.#getEffect(effect.id, effect).isLate = effect.late;
       }
       for (const notice of page.notices.filter((each) => !hasEnded(each))) {
-        this.#getEffect(notice.effect_id, notice).reasons.add(notice.reason);
+        this.#getEffect(notice.effect_id, notice).reasons.add(notice.cause === 'STAND_DOWN' ? notice.cause : notice.reason);
       }
       for (const notice of page.notices.filter((each) => each.reason !== 'TARGET_LOST')) {
         this.#reducedRoundIds.add(notice.round_id);
@@ -65,7 +66,7 @@ export class EffectFeed {
 
   /** A decline under rules version 1 has no notice in the feed, so only its pledge shows it. */
   applyResponse(effect, pledge) {
-    if (isDeclined(pledge)) {
+    if (isDeclined(pledge) && this.#findLoss(effect) !== 'STAND_DOWN') {
       effect.reasons.add('DECLINED');
     }
   }
@@ -87,23 +88,41 @@ export class EffectFeed {
     }
   }
 
-  /** Returns the effects whose window has not ended by the organization's clock: earliest start first, and cancelled ones last. */
+  /**
+   * Returns `{due, cancelled}`: the effects whose window has not ended by the organization's clock, earliest start first.
+   * The due ones are those that a plant must still deliver.
+   */
   listComingEffects() {
     const nowMillis = this.#session.getClockMillis();
     // The effects of a round share its window.
-    return [...this.#effectsByRoundId.values()]
-      .map((effects) => [...effects.values()])
+    const effects = [...this.#effectsByRoundId.values()]
+      .map((roundEffects) => [...roundEffects.values()])
       .filter(([first]) => Date.parse(first.window.end) > nowMillis)
       .sort(([left], [right]) => Date.parse(left.window.start) - Date.parse(right.window.start))
-      .flat()
-      .sort((left, right) => isCancelled(left) - isCancelled(right));
+      .flat();
+    const { due = [], cancelled = [] } = Object.groupBy(effects, (each) => (this.#findLoss(each) ? 'cancelled' : 'due'));
+    return { due, cancelled };
+  }
+
+  /** Returns the effect's window, up to a stand-down that follows its start. */
+  getDeliveryWindow({ id, window }) {
+    const standDownAt = this.#warningsByEffectId.get(id)?.stand_down_at;
+    return Date.parse(standDownAt) > Date.parse(window.start) ? { start: window.start, end: standDownAt } : window;
+  }
+
+  /** Returns the key of `DESCRIPTION_BY_REASON` that says why nothing remains to deliver, if any. */
+  #findLoss({ id, window, reasons }) {
+    // The notice of a stand-down comes only at its time.
+    const standDownMillis = Date.parse(this.#warningsByEffectId.get(id)?.stand_down_at);
+    const isStoodDown = standDownMillis <= Math.max(Date.parse(window.start), this.#session.getClockMillis());
+    const noticed = Object.keys(DESCRIPTION_BY_REASON).find((each) => each !== 'TARGET_LOST' && reasons.has(each));
+    return noticed ?? (isStoodDown ? 'STAND_DOWN' : undefined);
   }
 
   /** Returns the text of the warning in force, if any. A lost effect gets no CLEARED, and has none. */
-  describeWarning({ id, reasons }) {
-    const warning = this.#warningsByEffectId.get(id);
-    const isLost = [...reasons].some((reason) => reason !== 'TARGET_LOST');
-    return warning && warning.reason !== 'CLEARED' && !isLost ? formatWarning(warning) : undefined;
+  describeWarning(effect) {
+    const warning = this.#warningsByEffectId.get(effect.id);
+    return warning && warning.reason !== 'CLEARED' && !this.#findLoss(effect) ? formatWarning(warning) : undefined;
   }
 
   /** Returns the distinct warnings of the effects of `holder`, a committed one of `holders`. */
@@ -112,8 +131,9 @@ export class EffectFeed {
   }
 
   /** Returns `{tone, label}`. */
-  describeEffect({ roundId, isLate, reasons }) {
-    const reason = Object.keys(DESCRIPTION_BY_REASON).find((each) => reasons.has(each));
+  describeEffect(effect) {
+    const { roundId, isLate, reasons } = effect;
+    const reason = this.#findLoss(effect) ?? (reasons.has('TARGET_LOST') && 'TARGET_LOST');
     if (reason) {
       return DESCRIPTION_BY_REASON[reason];
     }
@@ -159,10 +179,6 @@ export class EffectFeed {
     const effects = this.#effectsByRoundId.get(roundId) ?? this.#effectsByRoundId.set(roundId, new Map()).get(roundId);
     return effects.get(id) ?? effects.set(id, { id, roundId, resource, kw, window, reasons: new Set() }).get(id);
   }
-}
-
-function isCancelled({ reasons }) {
-  return reasons.has('DECLINED') || reasons.has('EXPIRED');
 }
 
 function sumKw(items) {

@@ -57,7 +57,8 @@ export class FreePowerPanel {
 }
 
 export function parseWindow(startText, endText, nowMillis) {
-  const [start, end] = [startText, endText].map((text) => parseLocalTime(text.trim(), getDisplayTimeZone(), nowMillis));
+  const parseTime = (text) => (/^now$/i.test(text) ? nowMillis : parseLocalTime(text, getDisplayTimeZone(), nowMillis));
+  const [start, end] = [startText.trim(), endText.trim()].map(parseTime);
   if (end <= start || end - start > MAX_WINDOW_DAYS * DAY_MILLIS) {
     throw new RangeError(`The end must be after the start, by at most ${MAX_WINDOW_DAYS} days.`);
   }

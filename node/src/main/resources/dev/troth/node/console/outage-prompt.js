@@ -1,11 +1,11 @@
 import { encodeUrl, getName } from './api.js';
 import { html } from './dom.js';
 import { parseWindow } from './free-power-panel.js';
-import { formatIds } from './quantities.js';
+import { formatIds, formatPower } from './quantities.js';
 import { getDisplayTimeZone } from './time.js';
 import { renderButton, renderNotice, renderPrompt, renderReasonField } from './widgets.js';
 
-/** Declines or withdraws everything that a resource has in a window. */
+/** Reports an outage of a resource in a window, or ends one. */
 export class OutagePrompt {
   #session;
   #onSent;
@@ -31,23 +31,24 @@ export class OutagePrompt {
     const renderField = (name, label) =>
       html.input({ name, required: true, autocomplete: 'off', 'aria-label': label, placeholder: label });
     const form = html.form(
-      { onsubmit: (event) => this.#declineResource(resourceId, event.target.elements) },
+      { onsubmit: (event) => this.#sendRequest(resourceId, event.target.elements, event.submitter?.value || 'decline') },
       renderNotice(
         'warning',
         `Report an outage of ${resourceId}?`,
-        'Every pledge that overlaps it is declined or withdrawn, for its whole window. This is final.',
+        'Every pledge that overlaps it is declined or withdrawn, for its whole window. This is final. New pledges are refused until the outage ends.',
         html.div(
           { class: 'toolbar' },
           renderReasonField(),
-          renderField('from', `From, in ${getDisplayTimeZone()}`),
+          renderField('from', `From, in ${getDisplayTimeZone()}, or now`),
           renderField('until', 'Until'),
           renderButton('Close', closePrompt, { disabled: this.#isSending }),
           html.button({ class: 'destructive', disabled: this.#isSending }, 'Decline everything'),
+          html.button({ value: 'restore', formnovalidate: true, disabled: this.#isSending }, 'End an outage in this window'),
         ),
       ),
       this.#error &&
         renderNotice('critical', this.#error.isResultUnknown ? 'Unconfirmed; send it again:' : 'Not sent:', this.#error.message),
-      this.#result && renderResult(this.#result),
+      this.#result && (this.#result.id ? renderRestoration(this.#result) : renderOutage(this.#result)),
     );
     return renderPrompt(`Outage of ${resourceId}`, closePrompt, form);
   }
@@ -60,13 +61,14 @@ export class OutagePrompt {
     }
   }
 
-  async #declineResource(resourceId, fields) {
+  async #sendRequest(resourceId, fields, action) {
     this.#isSending = true;
     this.#error = this.#result = undefined;
     try {
       const window = parseWindow(fields.from.value, fields.until.value, this.#session.getClockMillis());
-      const request = { method: 'POST', body: { window, reason: fields.reason.value.trim() } };
-      this.#result = await this.#session.sendRequest(encodeUrl`/v1/resources/${getName(resourceId)}/decline`, request);
+      const body = action === 'decline' ? { window, reason: fields.reason.value.trim() } : { window };
+      const path = encodeUrl`/v1/resources/${getName(resourceId)}/${action}`;
+      this.#result = await this.#session.sendRequest(path, { method: 'POST', body });
     } catch (error) {
       this.#error = error;
     }
@@ -75,11 +77,17 @@ export class OutagePrompt {
   }
 }
 
-function renderResult({ declined, withdrawn, failures, has_more: hasMore }) {
+function renderRestoration({ free_kw: freeKw }) {
+  return renderNotice('neutral', 'The outage has ended for this window.', `${formatPower(freeKw)} can be pledged firm.`);
+}
+
+function renderOutage({ declined, withdrawn, failures, has_more: hasMore, unavailable: isUnavailable }) {
   const formatList = (ids) => (ids.length > 0 ? formatIds(ids, 10) : 'nothing');
   return [
     renderNotice('neutral', `Declined ${formatList(declined)}.`, `Withdrew ${formatList(withdrawn)}.`),
-    failures.map((failure) => renderNotice('critical', `${failure.pledge_id} may still count:`, failure.error.message)),
+    isUnavailable && renderNotice('neutral', 'New pledges in this window are refused.'),
+    !isUnavailable && !hasMore && failures.length === 0 && renderNotice('critical', 'New pledges are still admitted.', 'The replica runs an older release.'),
+    failures.map(({ pledge_id: id = 'A new pledge', error }) => renderNotice('critical', `${id} may still count:`, error.message)),
     hasMore && renderNotice('critical', 'More pledges remain.', 'Send it again.'),
   ];
 }

@@ -32,6 +32,7 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RestoreResourceRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.ScrubArchiveRequest;
@@ -130,6 +131,12 @@ final class Endpoints {
                     "/v1/resources/{name}/decline",
                     DeclineResourceRequest.getDefaultInstance(),
                     TrothService::declineResource),
+            create(
+                    "RestoreResource",
+                    POST,
+                    RESOURCE + "/restore",
+                    RestoreResourceRequest.getDefaultInstance(),
+                    TrothService::restoreResource),
             create("CreateToken", PUT, TOKEN, CreateTokenRequest.getDefaultInstance(), TrothService::createToken),
             create("ListTokens", GET, "/v1/tokens", ListTokensRequest.getDefaultInstance(), TrothService::listTokens),
             create("RevokeToken", DELETE, TOKEN, RevokeTokenRequest.getDefaultInstance(), TrothService::revokeToken),
