@@ -1,6 +1,7 @@
 package dev.troth.client;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.TrothGrpc;
@@ -12,13 +13,24 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A live view of the outcomes that an organization applies. It is not durable; the {@link EffectFeed} is. */
+/** The outcomes that an organization applies, in log order. After a failover it resumes from its last cursor. */
 public final class OutcomeSubscription implements AutoCloseable {
     /** Callbacks run one at a time. */
     public interface Listener {
         void onOutcome(RoundOutcome outcome);
 
-        /** Called after each failover. Outcomes may have been missed or may repeat: read the rounds that matter. */
+        /** Override it to store {@code next_cursor}, from which a later subscription resumes. */
+        default void onBatch(OutcomeBatch batch) {
+            batch.getOutcomesList().forEach(this::onOutcome);
+        }
+
+        /** Called when a stream has ended with {@code error}, before the subscription tries another. */
+        default void onInterrupted(ApiError error) {}
+
+        /**
+         * Called after a failover that could not resume: at a replica of release 0.5.0, or after a site recovery. Outcomes
+         * may have been missed or may repeat: read the rounds that matter.
+         */
         default void onResubscribed() {}
 
         /** Called once if the subscription is refused, for example because its token was revoked. */
@@ -30,18 +42,22 @@ public final class OutcomeSubscription implements AutoCloseable {
     private final Listener listener;
     private final CompletableFuture<OutcomeSubscription> confirmation = new CompletableFuture<>();
     private ReplicaChannel.@Nullable Call<WatchOutcomesRequest, OutcomeBatch> call;
+    /** With the cursor of the last batch. */
+    private volatile WatchOutcomesRequest resumption;
+
     private int failureCount;
     private boolean closed;
 
-    private OutcomeSubscription(ReplicaPool pool, String token, Listener listener) {
+    private OutcomeSubscription(ReplicaPool pool, String token, WatchOutcomesRequest request, Listener listener) {
+        this.resumption = request;
         this.pool = pool;
         this.token = token;
         this.listener = listener;
     }
 
     static CompletableFuture<OutcomeSubscription> start(
-            ReplicaPool pool, String token, Duration timeout, Listener listener) {
-        var subscription = new OutcomeSubscription(pool, token, listener);
+            ReplicaPool pool, String token, Duration timeout, WatchOutcomesRequest request, Listener listener) {
+        var subscription = new OutcomeSubscription(pool, token, request, listener);
         ReplicaPool.runLater(
                 () -> {
                     var error = new ApiException(pool.createTimeoutError(timeout, null));
@@ -50,15 +66,15 @@ public final class OutcomeSubscription implements AutoCloseable {
                     }
                 },
                 timeout.toMillis());
-        subscription.subscribe();
+        subscription.subscribe(request);
         return subscription.confirmation;
     }
 
-    private synchronized void subscribe() {
+    private synchronized void subscribe(WatchOutcomesRequest request) {
         if (!closed && !pool.isClosed()) {
             ReplicaChannel channel = pool.getCurrent();
-            call = channel.startCall(TrothGrpc.getWatchOutcomesMethod(), token, new Session(channel));
-            call.sendLast(WatchOutcomesRequest.getDefaultInstance());
+            call = channel.startCall(TrothGrpc.getWatchOutcomesMethod(), token, new Session(channel, request));
+            call.sendLast(request);
         }
     }
 
@@ -76,10 +92,12 @@ public final class OutcomeSubscription implements AutoCloseable {
 
     private final class Session implements ReplicaChannel.Listener<OutcomeBatch> {
         private final ReplicaChannel channel;
+        private final WatchOutcomesRequest request;
         private boolean confirmed;
 
-        Session(ReplicaChannel channel) {
+        Session(ReplicaChannel channel, WatchOutcomesRequest request) {
             this.channel = channel;
+            this.request = request;
         }
 
         @Override
@@ -88,11 +106,20 @@ public final class OutcomeSubscription implements AutoCloseable {
             if (!confirmed) {
                 confirmed = true;
                 failureCount = 0;
-                if (!confirmation.complete(OutcomeSubscription.this)) {
+                setCursor(request.getAfter());
+                if (!confirmation.complete(OutcomeSubscription.this)
+                        && request.getAfter().isEmpty()) {
                     listener.onResubscribed();
                 }
             }
-            batch.getOutcomesList().forEach(listener::onOutcome);
+            if (!batch.getNextCursor().isEmpty()) {
+                setCursor(batch.getNextCursor());
+            }
+            listener.onBatch(batch);
+        }
+
+        private void setCursor(String cursor) {
+            resumption = resumption.toBuilder().setAfter(cursor).build();
         }
 
         @Override
@@ -101,9 +128,17 @@ public final class OutcomeSubscription implements AutoCloseable {
                 return;
             }
             ApiError error = CallErrors.toApiError(channel.getUrl(), status, trailers);
+            boolean isInvalid = error.getCode() == ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
             if (error.getRetryable()) {
                 pool.reportFailure(channel);
-                ReplicaPool.runLater(OutcomeSubscription.this::subscribe, Backoff.drawDelayMillis(++failureCount));
+                listener.onInterrupted(error);
+                ReplicaPool.runLater(() -> subscribe(resumption), Backoff.drawDelayMillis(++failureCount));
+            } else if (isInvalid && !request.getAfter().isEmpty() && confirmation.isDone()) {
+                // The cursor is from before a site recovery, or the replica runs release 0.5.0.
+                subscribe(request.toBuilder().clearAfter().build());
+            } else if (isInvalid && request.getAfter().isEmpty() && request.getOmitBystanders()) {
+                // Release 0.5.0 can only send every outcome.
+                subscribe(WatchOutcomesRequest.getDefaultInstance());
             } else if (!confirmation.completeExceptionally(new ApiException(error))) {
                 listener.onFailure(error);
             }

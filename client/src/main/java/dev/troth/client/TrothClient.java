@@ -57,6 +57,7 @@ import dev.troth.proto.RoundStatus;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.TrothGrpc;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -273,7 +274,13 @@ public final class TrothClient implements AutoCloseable {
 
     /** Completes once a replica has confirmed the subscription. */
     public CompletableFuture<OutcomeSubscription> watchOutcomes(OutcomeSubscription.Listener listener) {
-        return OutcomeSubscription.start(pool, token, timeout, listener);
+        return watchOutcomes(WatchOutcomesRequest.getDefaultInstance(), listener);
+    }
+
+    /** Starts after a cursor, or omits bystanders' rounds. A replica of release 0.5.0 refuses a cursor, and omits nothing. */
+    public CompletableFuture<OutcomeSubscription> watchOutcomes(
+            WatchOutcomesRequest request, OutcomeSubscription.Listener listener) {
+        return OutcomeSubscription.start(pool, token, timeout, request, listener);
     }
 
     /** Completes with the home's answer or, if the timeout elapses while the pledge awaits it, with PENDING. */

@@ -57,6 +57,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -94,6 +95,10 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
 
     volatile List<EffectNotice> notices = List.of();
     volatile int outcomeBatchCount = 1;
+    /** If false, it answers WatchOutcomes as release 0.5.0 does. */
+    volatile boolean resumesOutcomes;
+
+    final List<WatchOutcomesRequest> outcomeRequests = new CopyOnWriteArrayList<>();
     final CountDownLatch outcomesSent = new CountDownLatch(1);
 
     private final Server server;
@@ -232,9 +237,15 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     /** Confirms the subscription, then sends batches of one outcome whose round id is this replica's URL. */
     @Override
     public void watchOutcomes(WatchOutcomesRequest request, StreamObserver<OutcomeBatch> response) {
+        outcomeRequests.add(request);
+        if (!resumesOutcomes && !request.equals(WatchOutcomesRequest.getDefaultInstance())) {
+            response.onError(toStatus(ApiErrors.create(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, "unknown field")));
+            return;
+        }
         response.onNext(OutcomeBatch.getDefaultInstance());
         for (int index = 0; index < outcomeBatchCount; index++) {
             response.onNext(OutcomeBatch.newBuilder()
+                    .setNextCursor(resumesOutcomes ? url : "")
                     .addOutcomes(RoundOutcome.newBuilder().setRoundId(url))
                     .build());
         }

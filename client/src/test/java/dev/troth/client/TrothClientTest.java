@@ -38,6 +38,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrothClientTest extends TwoReplicaFixture {
     private static final Pledge PENDING =
@@ -216,11 +218,16 @@ class TrothClientTest extends TwoReplicaFixture {
         }
     }
 
-    @Test
-    void resubscribesToOutcomesAndReportsTheGap() throws InterruptedException {
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void resumesOutcomesAfterAFailoverOrReportsTheGap(boolean firstResumes, boolean secondResumes)
+            throws InterruptedException {
         enableFailover();
+        first.resumesOutcomes = firstResumes;
+        second.resumesOutcomes = secondResumes;
+        var request = WatchOutcomesRequest.newBuilder().setOmitBystanders(true).build();
         var events = new LinkedBlockingQueue<String>();
-        try (var _ = await(client.watchOutcomes(new OutcomeSubscription.Listener() {
+        try (var _ = await(client.watchOutcomes(request, new OutcomeSubscription.Listener() {
             @Override
             public void onOutcome(RoundOutcome outcome) {
                 events.add(outcome.getRoundId());
@@ -234,8 +241,23 @@ class TrothClientTest extends TwoReplicaFixture {
             assertThat(events.take()).isEqualTo(first.getUrl());
             first.paused = true;
 
-            assertThat(List.of(events.take(), events.take())).containsExactly("resubscribed", second.getUrl());
+            if (!secondResumes) {
+                assertThat(events.take()).isEqualTo("resubscribed");
+            }
+            assertThat(events.take()).isEqualTo(second.getUrl());
+            assertThat(second.outcomeRequests.getFirst())
+                    .isEqualTo(request.toBuilder()
+                            .setAfter(firstResumes ? first.getUrl() : "")
+                            .build());
         }
+    }
+
+    @Test
+    void reportsTheRefusalOfTheCallersOutcomeCursor() {
+        var request = WatchOutcomesRequest.newBuilder().setAfter("cursor").build();
+
+        assertThatThrownBy(() -> await(client.watchOutcomes(request, _ -> {}))).isInstanceOf(ApiException.class);
+        assertThat(first.outcomeRequests).containsExactly(request);
     }
 
     @Test

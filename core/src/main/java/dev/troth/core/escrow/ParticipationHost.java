@@ -51,6 +51,7 @@ public final class ParticipationHost {
 
     private final WindowInterner windows = new WindowInterner();
 
+    private final String organizationId;
     private final StateReader store;
     private final IntFunction<String> resourceIds;
     private final EventLog log;
@@ -84,12 +85,14 @@ public final class ParticipationHost {
      * @param liveRoundVisitor is called with each round that the store holds as live
      */
     public ParticipationHost(
+            String organizationId,
             StateReader store,
             EventLog log,
             Resources resources,
             long decidedCount,
             long maxRoundBytes,
             Consumer<Participation> liveRoundVisitor) {
+        this.organizationId = organizationId;
         this.store = store;
         this.log = log;
         resourceIds = resources::getId;
@@ -190,7 +193,9 @@ public final class ParticipationHost {
         } else if (!round.getOutcomeRequestedBy().isEmpty() && round.knowsOutcome()) {
             unforwarded.addTimer(new StoredTimers.Timer(log.getTimeMillis(), round.getId()));
         }
-        RoundUpdate update = RoundUpdates.fromEvent(round.getId(), round.getTerms(), event);
+        boolean isParticipant =
+                round.getPledges().getAcceptedCount() > 0 || round.getHomeId().equals(organizationId);
+        RoundUpdate update = RoundUpdates.fromEvent(round.getId(), round.getTerms(), event, isParticipant);
         if (update != null) {
             updates.add(update);
         }

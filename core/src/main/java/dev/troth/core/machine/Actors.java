@@ -47,6 +47,7 @@ final class Actors {
         resources.applyMemorySetting(machineRow.getPledgeMemoryGib());
         resources.applyRules(Rules.decode(machineRow.getRulesVersion()));
         participations = new ParticipationHost(
+                organizationId,
                 store,
                 log,
                 resources,

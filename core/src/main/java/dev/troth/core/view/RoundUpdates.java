@@ -2,6 +2,7 @@ package dev.troth.core.view;
 
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
+import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.RoundUpdate;
@@ -27,8 +28,13 @@ public final class RoundUpdates {
         return event.hasOutcomeApplied() ? event.getOutcomeApplied() : null;
     }
 
-    /** Returns null unless {@code event} is an announcement or an outcome. */
-    public static @Nullable RoundUpdate fromEvent(String roundId, RoundTerms terms, ParticipationEvent event) {
+    /**
+     * Returns null unless {@code event} is an announcement or an outcome.
+     *
+     * @param isParticipant this organization is the round's home, or has an accepted pledge in it
+     */
+    public static @Nullable RoundUpdate fromEvent(
+            String roundId, RoundTerms terms, ParticipationEvent event, boolean isParticipant) {
         if (event.hasAnnounced()) {
             return createOpening(roundId, terms);
         }
@@ -44,6 +50,23 @@ public final class RoundUpdates {
                 .setAbortReason(outcome.getAbortReason())
                 .setShortfallKw(outcome.getShortfallKw())
                 .setDecidedAtMillis(outcome.getDecidedAtMillis())
+                // An abandoned round may have had pledges that the home never answered.
+                .setBystander(!isParticipant
+                        && event.hasOutcomeApplied()
+                        && outcome.getStatus() != RoundStatus.ROUND_STATUS_ABANDONED)
+                .build();
+    }
+
+    /** Requires that {@code update} is no opening. */
+    public static RoundOutcome toOutcome(RoundUpdate update) {
+        return RoundOutcome.newBuilder()
+                .setRoundId(update.getId())
+                .setSummary(OutcomeSummary.newBuilder()
+                        .setStatus(update.getStatus())
+                        .setCommittedKw(update.getCommittedKw())
+                        .setAbortReason(update.getAbortReason())
+                        .setShortfallKw(update.getShortfallKw())
+                        .setDecidedAtMillis(update.getDecidedAtMillis()))
                 .build();
     }
 }

@@ -171,7 +171,7 @@ class RoundLimitTest {
 
     private ParticipationHost loadParticipations() {
         log.beginBlock(1, START, Rules.VERSION_1, ByteString.EMPTY);
-        return new ParticipationHost(store, log, new Resources(store), 0, TWO_ROUNDS_BYTES, _ -> {});
+        return new ParticipationHost("org-0", store, log, new Resources(store), 0, TWO_ROUNDS_BYTES, _ -> {});
     }
 
     private static void announceRound(ParticipationHost host, String homeId, String name, String... audience)

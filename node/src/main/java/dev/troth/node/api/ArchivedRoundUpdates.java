@@ -10,8 +10,10 @@ import dev.troth.node.api.feed.RoundFeed.Entry;
 import dev.troth.node.api.feed.RoundFeed.Range;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.Event;
+import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.RoundUpdate;
+import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +55,10 @@ final class ArchivedRoundUpdates {
             int index = 0;
             for (Event event : events.list(Event.KindCase.PARTICIPATION)) {
                 RoundUpdate update = RoundUpdates.fromEvent(
-                        event.getActorId(), RoundTerms.getDefaultInstance(), event.getParticipation());
+                        event.getActorId(),
+                        RoundTerms.getDefaultInstance(),
+                        event.getParticipation(),
+                        /* isParticipant= */ false);
                 if (update == null) {
                     continue;
                 }
@@ -69,16 +74,18 @@ final class ArchivedRoundUpdates {
         return new Range(entries, RoundCursor.getPosition(endHeight, 0));
     }
 
-    /** An outcome's event has no terms. */
-    private static Range addTerms(StateQueries queries, Range range) {
+    /** An outcome's event has no terms, and does not say whether this organization is a participant. */
+    private Range addTerms(StateQueries queries, Range range) {
         List<Entry> entries = new ArrayList<>();
         for (Entry entry : range.entries()) {
-            RoundTerms terms = requireNonNull(
-                            queries.getRoundSummary(entry.update().getId()))
-                    .toProto()
-                    .getTerms();
-            entries.add(new Entry(
-                    entry.position(), entry.update().toBuilder().setTerms(terms).build()));
+            Round round = requireNonNull(queries.getRoundSummary(entry.update().getId()))
+                    .toProto();
+            RoundUpdate.Builder update = entry.update().toBuilder().setTerms(round.getTerms());
+            if (round.getPledgeCount() > 0
+                    || Identifiers.getOrganizationId(round.getId()).equals(replica.getOrganizationId())) {
+                update.clearBystander();
+            }
+            entries.add(new Entry(entry.position(), update.build()));
         }
         return new Range(entries, range.end());
     }

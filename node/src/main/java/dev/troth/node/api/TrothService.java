@@ -77,6 +77,7 @@ import dev.troth.proto.Round;
 import dev.troth.proto.ScrubArchiveRequest;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -193,7 +194,7 @@ public final class TrothService {
                 smallViewExecutor,
                 executor);
         archiveReads = new ArchiveReads(replica, bulkExecutor);
-        outcomes = new OutcomeSubscriptions(executor);
+        outcomes = new OutcomeSubscriptions(replica.getOrganizationId(), roundFeedReads, recoveryFence, executor);
         // The projections come first, so that a request that a block wakes finds them up to date.
         replica.addListener(tokens);
         replica.addListener(recoveryFence);
@@ -202,7 +203,10 @@ public final class TrothService {
         replica.addListener(formerAgents);
         replica.addListener(block -> scopes.applyPuts(block.height(), AgentGrants.listPuts(block)));
         replica.addListener(roundFeed);
-        replica.addListener(block -> executor.execute(() -> onCertified(block)));
+        replica.addListener(block -> {
+            long certifiedAtMillis = environment.getWallMillis();
+            executor.execute(() -> onCertified(block, certifiedAtMillis));
+        });
     }
 
     /** Returns the holder of a bearer token. The future is already complete if this replica knows the token. */
@@ -326,11 +330,9 @@ public final class TrothService {
     }
 
     /** Throws {@link ApiException} if the stream is refused. */
-    public void watchOutcomes(Caller caller, ResponseStream<OutcomeBatch> output) {
+    public void watchOutcomes(Caller caller, WatchOutcomesRequest request, ResponseStream<OutcomeBatch> output) {
         access.openStream(caller, Permission.READ, REQUEST_COST, output);
-        // A replica that is behind would otherwise report old outcomes as new ones.
-        Futures.onCompletion(
-                replica.read(false, _ -> true), _ -> executor.execute(() -> outcomes.subscribe(output)), output::end);
+        outcomes.subscribe(caller.getTokenName(), request, output);
     }
 
     /** Waits for the home's answer, or reports PENDING after a timeout. A refusal fails the future. */
@@ -580,7 +582,7 @@ public final class TrothService {
         });
     }
 
-    private void onCertified(CertifiedBlock block) {
+    private void onCertified(CertifiedBlock block, long certifiedAtMillis) {
         heap.setChargedBytes(block.output().chargedBytes()
                 + Math.max(0, tokens.getChargedBytes() - TokenTable.BASE_BYTES)
                 + formerAgents.getChargedBytes());
@@ -592,9 +594,7 @@ public final class TrothService {
         List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
         roundReads.signalWaiters(roundEvents);
         roundFeedReads.signalWaiters(block.height(), block.output().roundUpdates());
-        if (outcomes.hasSubscribers()) {
-            outcomes.publish(roundEvents);
-        }
+        outcomes.publish(block.height(), certifiedAtMillis, block.output().roundUpdates());
         List<ParticipationEvent> homeEvents = roundEvents.stream()
                 .filter(event ->
                         Identifiers.getOrganizationId(event.getActorId()).equals(replica.getOrganizationId()))

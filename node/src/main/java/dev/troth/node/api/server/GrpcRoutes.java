@@ -108,8 +108,8 @@ final class GrpcRoutes {
         addAuthenticated(
                 "WatchOutcomes",
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<OutcomeBatch> call, Caller caller) ->
-                        call.readSingle(WatchOutcomesRequest.parser(), _ -> service.watchOutcomes(caller, call)));
+                (GrpcCall<OutcomeBatch> call, Caller caller) -> call.readSingle(
+                        WatchOutcomesRequest.parser(), request -> service.watchOutcomes(caller, request, call)));
         addAuthenticated(
                 "ExportRound",
                 GrpcRoutes::encodeMessage,

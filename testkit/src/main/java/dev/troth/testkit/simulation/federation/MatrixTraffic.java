@@ -10,6 +10,7 @@ import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.testkit.load.RequestFactory;
 import dev.troth.testkit.load.RunRecord;
 import dev.troth.testkit.simulation.Identities;
@@ -142,7 +143,8 @@ final class MatrixTraffic implements RunRecord {
                 .forEach(outcome ->
                         appliedNanos.putIfAbsent(new OutcomeKey(outcome.getRoundId(), organizationIndex), getNanos())));
         replica.call(
-                service -> stream.open(output -> service.watchOutcomes(Identities.ADMIN, output)),
+                service -> stream.open(output ->
+                        service.watchOutcomes(Identities.ADMIN, WatchOutcomesRequest.getDefaultInstance(), output)),
                 _ -> simulation.schedule(RECONNECT_DELAY, () -> watchOutcomes(organizationIndex, replica)));
     }
 

@@ -32,6 +32,7 @@ import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
@@ -190,7 +191,8 @@ final class OrganizationClient {
         var stream = new RecordingStream<OutcomeBatch>(batch -> batch.getOutcomesList()
                 .forEach(outcome -> history.record(new Observation.OutcomeReport(getOrganizationId(), outcome))));
         choices.drawElement(organization.getReplicas()).execute(service -> {
-            var _ = stream.open(output -> service.watchOutcomes(OPERATOR, output));
+            var _ = stream.open(
+                    output -> service.watchOutcomes(OPERATOR, WatchOutcomesRequest.getDefaultInstance(), output));
         });
     }
 

@@ -35,6 +35,7 @@ import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.proto.ZoneTotal;
 import dev.troth.protocol.ApiException;
@@ -377,7 +378,8 @@ class ApiScenarioTest extends TwoOrganizationScenario {
                 .map(replica -> send(
                         replica,
                         service -> new RecordingStream<OutcomeBatch>(_ -> {})
-                                .open(output -> service.watchOutcomes(ADMIN, output))))
+                                .open(output -> service.watchOutcomes(
+                                        ADMIN, WatchOutcomesRequest.getDefaultInstance(), output))))
                 .toList();
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(streams).noneMatch(CompletableFuture::isDone);

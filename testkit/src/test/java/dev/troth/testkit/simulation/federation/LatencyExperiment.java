@@ -12,6 +12,7 @@ import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.simulation.Profile;
@@ -131,7 +132,8 @@ public final class LatencyExperiment {
         var stream = new RecordingStream<OutcomeBatch>(
                 batch -> batch.getOutcomesList().forEach(outcome -> recordOutcome(organization, outcome)));
         organization.getReplicas().getFirst().execute(service -> {
-            var _ = stream.open(output -> service.watchOutcomes(ADMIN, output));
+            var _ = stream.open(
+                    output -> service.watchOutcomes(ADMIN, WatchOutcomesRequest.getDefaultInstance(), output));
         });
     }
 

@@ -20,6 +20,7 @@ import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
+import dev.troth.proto.WatchOutcomesRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -179,7 +180,8 @@ class RevocationTest extends TwoOrganizationScenario {
                 send(
                         follower,
                         service -> new RecordingStream<OutcomeBatch>(_ -> {})
-                                .open(stream -> service.watchOutcomes(caller, stream))),
+                                .open(stream -> service.watchOutcomes(
+                                        caller, WatchOutcomesRequest.getDefaultInstance(), stream))),
                 send(
                         follower,
                         service -> new RecordingStream<EncodedResults>(_ -> {})
