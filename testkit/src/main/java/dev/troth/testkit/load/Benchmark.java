@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures one workload on a running cluster, and records what its clients saw. */
@@ -96,8 +95,19 @@ final class Benchmark {
         progress.accept(
                 "opening " + workload.rounds().size() + " rounds; the load starts in " + setupTime.toSeconds() + " s");
         RunClock clock = new RunClock(setupTime);
-        OutcomeLog outcomes = new OutcomeLog(workload, requests.getRoundIds(), clients, history, clock);
-        outcomes.subscribe();
+        try (OutcomeLog outcomes = new OutcomeLog(requests.getRoundIds(), clients, history, clock, progress)) {
+            outcomes.subscribe();
+            return measureLoad(clients, provisioner, sender, clock, outcomes, initialStoredBytes);
+        }
+    }
+
+    private Result measureLoad(
+            ClusterClients clients,
+            Provisioner provisioner,
+            PledgeSender sender,
+            RunClock clock,
+            OutcomeLog outcomes,
+            long initialStoredBytes) {
         Measurement measurement = new LoadDriver(workload, options, clock, usage, progress)
                 .run(cluster, requests, sender, outcomes, () -> provisioner.openRounds(clock));
 
@@ -114,6 +124,8 @@ final class Benchmark {
                 new RoundReport(workload, requests.getRoundIds(), organizationIds, measurement, feeds, clock);
         JsonObject report =
                 describeMeasurement(measurement, rounds, UsageMonitor.measureStoredBytes(cluster) - initialStoredBytes);
+        report.put("measure_start_millis", clock.toEpochMillis(workload.measureStartNanos()))
+                .put("measure_end_millis", clock.toEpochMillis(workload.measureEndNanos()));
         if (feeds != null && options.acknowledgeEffects()) {
             report.put("acknowledged_effects", feeds.getAcknowledgedCount());
         }
@@ -137,12 +149,15 @@ final class Benchmark {
     /** A deferred effect reaches its feed after the outcome. */
     private void waitForEffects(FeedLog feedLog, OutcomeLog outcomes, RunClock clock) {
         List<String> roundIds = requests.getRoundIds();
-        clock.waitUntil(
-                () -> IntStream.range(0, roundIds.size())
-                        .allMatch(index ->
-                                feedLog.getDelivery(roundIds.get(index)).kw()
-                                        >= outcomes.getSummary(index).getCommittedKw()),
-                clock.getNanos() + options.drainTimeout().toNanos());
+        long timeoutNanos = clock.getNanos() + options.drainTimeout().toNanos();
+        for (int index = 0; index < roundIds.size(); index++) {
+            String roundId = roundIds.get(index);
+            long committedKw = outcomes.getSummary(index).getCommittedKw();
+            clock.waitUntil(
+                    () -> committedKw == 0
+                            || !feedLog.listDeliveries(roundId, committedKw).isEmpty(),
+                    timeoutNanos);
+        }
     }
 
     private JsonObject describeMeasurement(Measurement measurement, RoundReport rounds, long storedBytes) {
@@ -168,6 +183,8 @@ final class Benchmark {
                                 : null)
                 .put("dispatch_lag_max_ms", Latencies.toMillis(measurement.maxDispatchLagNanos()))
                 .put("setup_overrun_ms", Latencies.toMillis(measurement.setupOverrunNanos()))
+                .put("outcome_interruptions", measurement.outcomes().getInterruptionCount())
+                .put("gates", rounds.describeGates(pledges))
                 .put("other_rounds", rounds.describeOtherGroups())
                 .put("faults", pledges.describeFaults())
                 .put("slowest_pledges", pledges.describeSlowest())

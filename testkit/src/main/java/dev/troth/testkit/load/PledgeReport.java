@@ -55,6 +55,11 @@ final class PledgeReport {
                 .put("refused_capacity", capacityCount)
                 .put("failed", getOfferedCount() - acknowledgedCount - lateCount - capacityCount)
                 .put("errors", describeOtherErrors())
+                .put(
+                        "unmeasured_unacknowledged",
+                        IntStream.range(0, firstIndex)
+                                .filter(index -> !log.isAccepted(index))
+                                .count())
                 .put("early", streamEarly().count())
                 .put(
                         "early_unacknowledged",

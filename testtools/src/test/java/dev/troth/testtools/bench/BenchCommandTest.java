@@ -80,6 +80,25 @@ class BenchCommandTest {
     }
 
     @Test
+    void reportsThePhasesOfEachGateWithMarketTerms() {
+        JsonObject report = runBenchmark(
+                "aligned --market --gates 2 --aligned-rounds 20 --round-size 10 --preload-rate 200 --rate 20 --warmup 1 --seconds 2",
+                rounds -> rounds.stream()
+                                .filter(round -> round.getTerms().getStandbyKw() > 0 && round.getPledgeCount() == 10)
+                                .count()
+                        == 40);
+
+        assertThat(report.getLong("acknowledged_effects")).isPositive();
+        assertThat(report.getJsonArray("gates")).hasSize(2).allSatisfy(element -> {
+            JsonObject gate = (JsonObject) element;
+            assertThat(gate.getInteger("finalized") + gate.getInteger("aborted"))
+                    .isEqualTo(20);
+            assertThat(gate.getJsonObject("phases").fieldNames())
+                    .containsExactly("decided", "certified", "effects", "feed", "outcomes", "acknowledged");
+        });
+    }
+
+    @Test
     void sharedCapacityIsCommittedExactlyOnceWhileAnOrganizationIsPaused() {
         JsonObject report = runBenchmark(
                 "gridlock --resources 4 --pause-seconds 5 --rate 20 --warmup 1",
