@@ -5,8 +5,10 @@ import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.ExecutedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.testkit.load.RecordedOrganization.RecordedBlock;
+import dev.troth.testkit.workload.GateWorkload;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;
@@ -15,11 +17,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the busiest organization's blocks of the aligned workload, and prints their cost around the common deadline. */
 final class DeadlineBenchmark {
     private static final int PRELOAD_PLEDGES_PER_SECOND = 100_000;
     private static final Duration MEASURED_DURATION = Duration.ofSeconds(4);
+    private static final Duration GATE_DURATION = Duration.ofSeconds(12);
 
     private final List<RecordedBlock> blocks;
     private final long deadlineMillis;
@@ -33,8 +37,21 @@ final class DeadlineBenchmark {
         this.deadlineMillis = deadlineMillis;
     }
 
-    static void runPasses(Traffic traffic, int roundCount, Duration blockInterval, int passCount) {
-        Workload workload = Workloads.createAligned(traffic, MEASURED_DURATION, roundCount, PRELOAD_PLEDGES_PER_SECOND);
+    /** @param gate "plain" or "market" for a {@link GateWorkload} whose effects are acknowledged, or null */
+    static void runPasses(
+            Traffic traffic,
+            int roundCount,
+            @Nullable String gate,
+            Rules rules,
+            Duration blockInterval,
+            int passCount) {
+        Workload workload = switch (gate) {
+            case null -> Workloads.createAligned(traffic, MEASURED_DURATION, roundCount, PRELOAD_PLEDGES_PER_SECOND);
+            case "plain", "market" ->
+                new GateWorkload(1, roundCount, PRELOAD_PLEDGES_PER_SECOND, gate.equals("market"))
+                        .create(traffic, GATE_DURATION);
+            default -> throw new IllegalArgumentException("-Dgate=" + gate + " is neither plain nor market");
+        };
         List<String> organizationIds = traffic.organizationIds();
         TrafficRecorder.Recording recording = TrafficRecorder.recordWorkload(
                 workload,
@@ -42,7 +59,8 @@ final class DeadlineBenchmark {
                 Stream.generate(MemoryStateStore::new)
                         .limit(organizationIds.size())
                         .toList(),
-                blockInterval);
+                blockInterval,
+                new RecordedOrganization.Settings(rules, /* closesGates= */ gate != null));
         long deadlineMillis = recording.startMillis()
                 + TimeUnit.NANOSECONDS.toMillis(workload.rounds().getLast().deadlineNanos());
         for (int pass = 1; pass <= passCount; pass++) {
@@ -51,17 +69,28 @@ final class DeadlineBenchmark {
             benchmark.executeUntil(-1_100, roundCount);
             System.out.println(benchmark.executeBeforeDeadline(roundCount));
             System.out.println(benchmark.executeAtDeadline(roundCount));
-            System.out.println(benchmark.executeUntil(2_000, roundCount));
+            System.out.println(benchmark.executeSettlement(gate == null ? 2_000 : 2_900, roundCount));
+            if (gate != null) {
+                System.out.println(benchmark.executeAcknowledgements(roundCount));
+            }
         }
     }
 
-    // These two name their interval in a profile.
+    // These four name their interval in a profile.
     private String executeBeforeDeadline(int roundCount) {
         return executeUntil(0, roundCount);
     }
 
     private String executeAtDeadline(int roundCount) {
         return executeUntil(300, roundCount);
+    }
+
+    private String executeSettlement(long offsetMillis, int roundCount) {
+        return executeUntil(offsetMillis, roundCount);
+    }
+
+    private String executeAcknowledgements(int roundCount) {
+        return executeUntil(GATE_DURATION.toMillis() / 2, roundCount);
     }
 
     /** Executes the blocks before {@code offsetMillis} from the deadline, and describes their cost. */
@@ -71,11 +100,17 @@ final class DeadlineBenchmark {
         long eventCount = 0;
         long effectCount = 0;
         long messageCount = 0;
+        long messageBytes = 0;
+        long eventBytes = 0;
         while (height < blocks.size() && blocks.get(height).timeMillis() < deadlineMillis + offsetMillis) {
             RecordedBlock block = blocks.get(height++);
             var output = executeBlock(block, costs).getOutput();
             inputBytes += block.bytes().size();
             eventCount += output.events().getCount();
+            eventBytes += output.events().getBytes().size();
+            messageBytes += output.outgoing().stream()
+                    .mapToLong(batch -> batch.messages().getByteCount())
+                    .sum();
             effectCount += output.effects().size();
             messageCount += output.outgoing().stream()
                     .mapToLong(batch -> batch.messages().size())
@@ -83,13 +118,15 @@ final class DeadlineBenchmark {
         }
         return String.format(
                 Locale.ROOT,
-                "  until %+5d ms: %s; in all %d KiB of input, %d events, %d effects, %d messages sent",
+                "  until %+5d ms: %s; in all %d KiB of input, %d events of %d KiB, %d effects, %d messages of %d KiB sent",
                 offsetMillis,
                 costs.formatPerUnit(roundCount),
                 inputBytes >> 10,
                 eventCount,
+                eventBytes >> 10,
                 effectCount,
-                messageCount);
+                messageCount,
+                messageBytes >> 10);
     }
 
     private SealedBlock executeBlock(RecordedBlock block, StageCosts costs) {

@@ -5,6 +5,7 @@ import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.ExecutedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
 import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.disk.Disk;
@@ -42,13 +43,18 @@ public final class ExecutorBenchmark {
     private final TrafficRecorder.Recording recording;
     private final double pledgeCount;
 
-    private ExecutorBenchmark(Path directory, Traffic traffic, Duration duration, Duration blockInterval) {
+    private ExecutorBenchmark(Path directory, Traffic traffic, Duration duration, Duration blockInterval, Rules rules) {
         this.directory = directory;
         Workload workload = Workloads.createSteady(traffic, duration);
         List<RocksStateStore> stores = traffic.organizationIds().stream()
                 .map(id -> new RocksStateStore(directory.resolve(id)))
                 .toList();
-        recording = TrafficRecorder.recordWorkload(workload, traffic.organizationIds(), stores, blockInterval);
+        recording = TrafficRecorder.recordWorkload(
+                workload,
+                traffic.organizationIds(),
+                stores,
+                blockInterval,
+                new RecordedOrganization.Settings(rules, /* closesGates= */ false));
         stores.forEach(RocksStateStore::close);
         pledgeCount = workload.pledges().stream()
                 .filter(pledge -> pledge.sendNanos() >= workload.measureStartNanos()
@@ -72,6 +78,7 @@ public final class ExecutorBenchmark {
                 1);
         Duration blockInterval = Duration.ofMillis(Integer.getInteger("block-millis", 10));
         int passCount = Integer.getInteger("passes", 3);
+        Rules rules = Rules.decode(Integer.getInteger("rules-version", Rules.NEWEST.getVersion()), "-Drules-version");
         Integer alignedRoundCount = Integer.getInteger("aligned-rounds");
         String slowdowns = System.getProperty("slowdowns");
         if (alignedRoundCount != null && slowdowns != null) {
@@ -82,11 +89,16 @@ public final class ExecutorBenchmark {
             return;
         }
         if (alignedRoundCount != null) {
-            DeadlineBenchmark.runPasses(traffic, alignedRoundCount, blockInterval, passCount);
+            DeadlineBenchmark.runPasses(
+                    traffic, alignedRoundCount, System.getProperty("gate"), rules, blockInterval, passCount);
             return;
         }
         ExecutorBenchmark benchmark = new ExecutorBenchmark(
-                Path.of(arguments[0]), traffic, Duration.ofSeconds(Integer.getInteger("seconds", 4)), blockInterval);
+                Path.of(arguments[0]),
+                traffic,
+                Duration.ofSeconds(Integer.getInteger("seconds", 4)),
+                blockInterval,
+                rules);
         benchmark.printLastHeaderHash();
         for (int pass = 1; pass <= passCount; pass++) {
             benchmark.runPass(pass);

@@ -6,6 +6,7 @@ import dev.troth.core.block.Checkpoint;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
+import dev.troth.core.view.IssuedEffect;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.ledger.stream.Slices;
@@ -13,14 +14,19 @@ import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Command;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Slice;
+import dev.troth.protocol.Identifiers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -33,6 +39,20 @@ final class RecordedOrganization {
     /** A serialized block, with the certificate of the header that it must produce. */
     record RecordedBlock(ByteString bytes, long timeMillis, Certificate certificate) {}
 
+    /**
+     * @param closesGates whether it has a replica's work limits, postpones checkpoints near a common deadline, and
+     *     acknowledges each effect
+     */
+    record Settings(Rules rules, boolean closesGates) {}
+
+    private record DueAcknowledgement(long dueMillis, String effectId) {}
+
+    private static final int TIMER_WORK = 20_000;
+    private static final int COMMON_DEADLINE_WORK = 140_000;
+    private static final int PLEDGE_MEMORY_GIB = 3;
+    private static final long CHECKPOINT_LEAD_MILLIS = 1_500;
+    private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 3_000;
+    private static final int MAX_ACKNOWLEDGEMENTS_PER_BLOCK = 5_000;
     private static final int MEMBER_COUNT = 3;
     private static final int SALT_SEED_SIZE = 16;
     private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
@@ -43,6 +63,8 @@ final class RecordedOrganization {
             .build();
 
     private final String id;
+    private final Settings settings;
+    private final boolean keepsBlocks;
     private final RandomGenerator random;
     private final List<SigningKey> keys;
     private final StateStore store;
@@ -51,13 +73,19 @@ final class RecordedOrganization {
     /** The batches that are not urgent wait here, by receiver, for one that is. */
     private final Map<String, List<OutgoingBatch>> unsentBatches = new TreeMap<>();
 
+    private final Deque<DueAcknowledgement> acknowledgements = new ArrayDeque<>();
+
     private Block.Builder nextBlock = Block.newBuilder();
     private long nextTimerMillis = Long.MAX_VALUE;
+    private long commonDeadlineMillis;
     private long checkpointMillis;
+    private long height;
     private long storedHeight;
 
-    RecordedOrganization(String id, StateStore store) {
+    RecordedOrganization(String id, StateStore store, Settings settings, boolean keepsBlocks) {
         this.id = id;
+        this.settings = settings;
+        this.keepsBlocks = keepsBlocks;
         this.store = store;
         random = new SplittableRandom(id.hashCode());
         keys = Stream.generate(() -> SigningKey.generate(random))
@@ -94,7 +122,7 @@ final class RecordedOrganization {
             nextBlock
                     .addCommandBatchesBuilder()
                     .setOrigin(id.hashCode())
-                    .setRequestNumber(blocks.size())
+                    .setRequestNumber(height)
                     .setCaller(ADMIN);
         }
         nextBlock.getCommandBatchesBuilder(0).addCommands(command);
@@ -106,22 +134,37 @@ final class RecordedOrganization {
 
     /** Executes the added inputs, if there are any or a timer is due, and returns the slices for other organizations. */
     List<Slice> executeBlock(long timeMillis, boolean sendAllBatches) {
+        addDueAcknowledgements(timeMillis);
         if (nextBlock.getAllFields().isEmpty() && timeMillis < nextTimerMillis) {
             return List.of();
         }
         byte[] saltSeed = new byte[SALT_SEED_SIZE];
         random.nextBytes(saltSeed);
+        if (settings.closesGates()) {
+            nextBlock
+                    .setTimerWork(TIMER_WORK)
+                    .setCommonDeadlineWork(COMMON_DEADLINE_WORK)
+                    .setPledgeMemoryGib(PLEDGE_MEMORY_GIB);
+        }
         ByteString bytes = nextBlock
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(1)
-                .setRulesVersion(Rules.NEWEST.getVersion())
+                .setRulesVersion(settings.rules().getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed))
-                .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS)
+                .setCheckpoint(isCheckpointDue(timeMillis))
                 .build()
                 .toByteString();
         nextBlock = Block.newBuilder();
-        SealedBlock sealed = executor.seal(executor.execute(executor.prepare(blocks.size() + 1, bytes, storedHeight)));
+        SealedBlock sealed = executor.seal(executor.execute(executor.prepare(++height, bytes, storedHeight)));
         nextTimerMillis = sealed.getOutput().nextTimerMillis();
+        if (settings.closesGates()) {
+            commonDeadlineMillis =
+                    Math.max(commonDeadlineMillis, sealed.getOutput().commonDeadlineMillis());
+            for (IssuedEffect effect : sealed.getOutput().effects()) {
+                acknowledgements.add(new DueAcknowledgement(
+                        timeMillis + ACKNOWLEDGEMENT_DELAY_MILLIS, Identifiers.join(id, effect.pledgeName())));
+            }
+        }
         Checkpoint checkpoint = sealed.getCheckpoint();
         if (checkpoint != null) {
             store.write(checkpoint.getRows());
@@ -129,8 +172,28 @@ final class RecordedOrganization {
             checkpointMillis = timeMillis;
         }
         Certificate certificate = certifyHeader(sealed.getHeaderBytes());
-        blocks.add(new RecordedBlock(bytes, timeMillis, certificate));
+        if (keepsBlocks) {
+            blocks.add(new RecordedBlock(bytes, timeMillis, certificate));
+        }
         return buildSlices(sealed, certificate, sendAllBatches);
+    }
+
+    private boolean isCheckpointDue(long timeMillis) {
+        return timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS
+                && Math.abs(timeMillis - commonDeadlineMillis) >= CHECKPOINT_LEAD_MILLIS;
+    }
+
+    private void addDueAcknowledgements(long timeMillis) {
+        for (int count = 0;
+                count < MAX_ACKNOWLEDGEMENTS_PER_BLOCK
+                        && !acknowledgements.isEmpty()
+                        && acknowledgements.getFirst().dueMillis() <= timeMillis;
+                count++) {
+            addCommand(Command.newBuilder()
+                    .setRespondToEffect(RespondToEffectRequest.newBuilder()
+                            .setEffectId(acknowledgements.removeFirst().effectId())
+                            .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)));
+        }
     }
 
     private Certificate certifyHeader(ByteString header) {

@@ -1,10 +1,10 @@
 package dev.troth.testkit.load;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.core.store.StateStore;
 import dev.troth.proto.Command;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Slice;
+import dev.troth.testkit.load.RecordedOrganization.Settings;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
 import java.time.Duration;
@@ -22,17 +22,21 @@ final class TrafficRecorder {
     /** Fixed, so that each recording of a workload has the same bytes. */
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
 
+    private final Settings settings;
     private final Workload workload;
     private final List<String> organizationIds;
     private final List<RecordedOrganization> organizations = new ArrayList<>();
     private final RunClock clock = new RunClock(START);
     private final RequestFactory requests;
 
-    private TrafficRecorder(Workload workload, List<String> organizationIds, List<? extends StateStore> stores) {
+    private TrafficRecorder(
+            Workload workload, List<String> organizationIds, List<? extends StateStore> stores, Settings settings) {
+        this.settings = settings;
         this.workload = workload;
         this.organizationIds = organizationIds;
         for (int index = 0; index < organizationIds.size(); index++) {
-            organizations.add(new RecordedOrganization(organizationIds.get(index), stores.get(index)));
+            organizations.add(new RecordedOrganization(
+                    organizationIds.get(index), stores.get(index), settings, /* keepsBlocks= */ index == 0));
         }
         requests = new RequestFactory(workload, organizationIds, clock.toEpochMillis(0), Duration.ofDays(1));
     }
@@ -42,16 +46,18 @@ final class TrafficRecorder {
             Workload workload,
             List<String> organizationIds,
             List<? extends StateStore> stores,
-            Duration blockInterval) {
-        TrafficRecorder recorder = new TrafficRecorder(workload, organizationIds, stores);
+            Duration blockInterval,
+            Settings settings) {
+        TrafficRecorder recorder = new TrafficRecorder(workload, organizationIds, stores, settings);
         recorder.provision();
         recorder.submitPledges(blockInterval.toNanos());
         return new Recording(recorder.organizations.getFirst().getBlocks(), recorder.clock.toEpochMillis(0));
     }
 
     private void provision() {
-        Federation.Builder federation =
-                Federation.newBuilder().setId("benchmark").setRulesVersion(Rules.NEWEST.encode());
+        Federation.Builder federation = Federation.newBuilder()
+                .setId("benchmark")
+                .setRulesVersion(settings.rules().encode());
         organizations.forEach(organization -> federation.addOrganizations(organization.toProto()));
         organizations.forEach(organization -> organization.addGenesis(federation.build()));
         for (int index = 0; index < workload.resources().size(); index++) {
