@@ -29,6 +29,10 @@ public enum Mutation {
     CAP_RULE_OF_VERSION_4,
     /** An agent may raise a capacity above the admin's. */
     CEILING_IGNORED,
+    /** A notice that a closure entry causes ignores the entry's conditional kW. */
+    CLOSURE_CONDITIONAL_KW_IGNORED,
+    /** A summary takes the oldest closure entry, so one missing entry shifts those of the later rounds. */
+    CLOSURE_PAIRED_BY_POSITION,
     /** A follower commits each entry of the current term that it has synced, without a majority. */
     COMMIT_WITHOUT_MAJORITY,
     /** A home counts a report that crossed its later request. */

@@ -22,6 +22,11 @@ public interface ClosingPledges {
 
     boolean isDeclined(int index);
 
+    /** Returns the number of pledges of each member of the audience. */
+    int[] countByOwner();
+
+    boolean hasConditions();
+
     boolean isShared(int index);
 
     boolean isConditional(int index);

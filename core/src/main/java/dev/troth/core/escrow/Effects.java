@@ -90,6 +90,11 @@ final class Effects {
                 round.getConditionInputs());
     }
 
+    /** Counts {@code kw} that have a condition, and that the round has not applied yet. Call it before any change is added. */
+    void addConditionalKw(long kw) {
+        minRemainingKw = Math.max(0, minRemainingKw - kw);
+    }
+
     /** Bases the lower bound of the notices on {@code reportedKw}. Call it before any change is added. */
     void limitRemainingKw(long reportedKw) {
         this.reportedKw = reportedKw;

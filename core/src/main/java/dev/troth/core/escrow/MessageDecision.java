@@ -12,6 +12,10 @@ record MessageDecision(
         this(participationEvents, List.of(), pledgeChanges);
     }
 
+    static MessageDecision changeParticipation(ParticipationEvent event) {
+        return new MessageDecision(List.of(event), List.of());
+    }
+
     static MessageDecision changePledges(List<PledgeChange> changes) {
         return new MessageDecision(List.of(), changes);
     }

@@ -10,13 +10,12 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.escrow.event.PledgeEvent;
+import dev.troth.core.owner.effect.OwnOutcome;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
-import dev.troth.proto.Dispositions;
-import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,14 +25,13 @@ final class Resolutions {
     private Resolutions() {}
 
     /** Returns the effect or release of each of {@code pledges}, which are those that the outcome lists. */
-    static List<PledgeEvent.Resolved> checkOutcome(Participation round, Outcome outcome, List<OwnPledge> pledges)
+    static List<PledgeEvent.Resolved> checkOutcome(Participation round, OwnOutcome outcome, List<OwnPledge> pledges)
             throws InvalidMessageException {
-        OutcomeSummary summary = outcome.getSummary();
+        OutcomeSummary summary = outcome.summary();
         boolean finalized = summary.getStatus() == ROUND_STATUS_FINALIZED;
         checkSummary(summary);
-        Dispositions dispositions = outcome.getDispositions();
-        if (pledges.size() != round.getPledges().getAcceptedCount()
-                || dispositions.getDispositionsCount() != pledges.size()) {
+        List<DispositionDetail> details = outcome.details();
+        if (pledges.size() != round.getPledges().getAcceptedCount() || outcome.dispositionCount() != pledges.size()) {
             throw new InvalidMessageException("the outcome does not list the receiver's "
                     + round.getPledges().getAcceptedCount() + " accepted pledges");
         }
@@ -41,8 +39,9 @@ final class Resolutions {
         int detailCount = 0;
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
-            Disposition disposition = dispositions.getDispositions(position);
-            if (disposition == Disposition.UNRECOGNIZED
+            Disposition disposition =
+                    Disposition.forNumber(outcome.dispositions().applyAsInt(position));
+            if (disposition == null
                     || disposition == DISPOSITION_UNSPECIFIED
                     || disposition == Disposition.DISPOSITION_ABANDONED
                     || (disposition == DISPOSITION_DECLINED && !pledge.isDeclined())) {
@@ -58,16 +57,15 @@ final class Resolutions {
                         "pledge number=" + pledge.getNumber() + " cannot be retained as standby");
             }
             DispositionDetail detail = null;
-            if (detailCount < dispositions.getDetailsCount()
-                    && dispositions.getDetails(detailCount).getNumber() == pledge.getNumber()) {
-                detail = requireValid(dispositions.getDetails(detailCount++));
+            if (detailCount < details.size() && details.get(detailCount).getNumber() == pledge.getNumber()) {
+                detail = requireValid(details.get(detailCount++));
             }
             long committedKw = disposition == DISPOSITION_COMMITTED
                     ? checkCommitment(round, pledge, detail == null ? 0 : detail.getCommittedKw(), finalized)
                     : 0;
             resolutions.add(new PledgeEvent.Resolved(disposition, committedKw, detail));
         }
-        if (detailCount != dispositions.getDetailsCount()) {
+        if (detailCount != details.size()) {
             throw new InvalidMessageException(
                     "details are out of order or name a pledge that the outcome does not list");
         }

@@ -138,6 +138,18 @@ final class RoundPledges extends PledgePages {
         };
     }
 
+    /** Returns the pledges that have a number, in ascending order. */
+    List<OwnPledge> listAcceptedPledges() {
+        List<OwnPledge> accepted = new ArrayList<>(acceptedCount);
+        for (int index = 0; index < answeredCount; index++) {
+            OwnPledge pledge = getPledge(index);
+            if (pledge.wasAccepted()) {
+                accepted.add(pledge);
+            }
+        }
+        return accepted;
+    }
+
     /** Returns the pledge that the home's next answer concerns, or null. The home answers offers in order. */
     @Nullable
     OwnPledge findOldestPending() {

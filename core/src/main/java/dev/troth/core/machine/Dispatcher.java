@@ -11,12 +11,14 @@ import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.organization.OrganizationHost;
+import dev.troth.core.owner.effect.ClosureReader;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
+import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.StreamMessage;
@@ -42,6 +44,7 @@ final class Dispatcher {
     private final PreparedInput input;
     private final InputPrefetcher prefetcher;
     private final FlowController flow;
+    private final ClosureReader localClosures = new ClosureReader();
 
     Dispatcher(Actors actors, PreparedInput input, FlowController flow) {
         this.flow = flow;
@@ -62,12 +65,7 @@ final class Dispatcher {
             }
             for (int index = 0; index < delivery.messages().size(); index++) {
                 prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
-                PreparedInput.Message message = delivery.messages().get(index);
-                if (message.defect() != null && message.inbound() instanceof InboundMessage parsed) {
-                    rejectMessage(parsed, message.defect());
-                } else {
-                    deliverMessage(message.inbound());
-                }
+                deliverMessage(delivery.messages().get(index));
             }
         }
     }
@@ -113,6 +111,7 @@ final class Dispatcher {
                 // The reports of the home's own resources have woken rounds.
                 fireWaves(remainingWork);
             }
+            actors.rounds.getClosures().flushClosures();
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
             actors.probes.getRefresher().sendDueProbes();
             long warningWork = input.getTimerWork();
@@ -132,7 +131,9 @@ final class Dispatcher {
         while (remainingWork > 0
                 && hasDueRound()
                 && actors.rounds.getCommonDeadlines().hasPendingRounds()
-                && (actors.streams.getLargestBatchBytes() < MAX_EXTENDED_BATCH_BYTES
+                && (actors.streams.getLargestBatchBytes()
+                                        + actors.rounds.getClosures().getPendingBytes()
+                                < MAX_EXTENDED_BATCH_BYTES
                         || Mutation.UNBOUNDED_COMMON_DEADLINE.isActive())) {
             remainingWork -= actors.rounds.getScheduler().fireTimers(Math.min(remainingWork, baseWork));
             exchangeLocalMessages();
@@ -163,7 +164,10 @@ final class Dispatcher {
         boolean delivered = false;
         Inbound inbound;
         while ((inbound = actors.streams.pollLocalMessage()) != null) {
-            deliverMessage(inbound);
+            PreparedInput.Message message = new PreparedInput.Message(inbound, null).pairWithEntry(localClosures);
+            if (message != null) {
+                deliverMessage(message);
+            }
             delivered = true;
         }
         return delivered;
@@ -176,23 +180,26 @@ final class Dispatcher {
         } while (deliverLocalMessages());
     }
 
-    private void deliverMessage(Inbound inbound) {
-        switch (inbound) {
-            case InboundMessage parsed -> deliverParsedMessage(parsed);
+    private void deliverMessage(PreparedInput.Message message) {
+        switch (message.inbound()) {
+            case InboundMessage parsed when message.defect() != null -> rejectMessage(parsed, message.defect());
+            case InboundMessage parsed -> deliverParsedMessage(parsed, message.entry());
             case FastPathPledgeMessage plain -> {
                 if (!(plain.isOffer()
                         ? actors.rounds.tryAcceptOffer(plain)
                         : actors.escrow.tryApplyAcceptance(plain))) {
-                    deliverParsedMessage(plain.parseMessage());
+                    deliverParsedMessage(plain.parseMessage(), null);
                 }
             }
         }
     }
 
-    private void deliverParsedMessage(InboundMessage inbound) {
+    private void deliverParsedMessage(InboundMessage inbound, @Nullable ClosureEntry entry) {
         StreamMessage message = inbound.message();
         try {
-            if (InputPreparer.isAddressedToHome(message)) {
+            if (entry != null) {
+                actors.escrow.handleClosureEntry(inbound, entry);
+            } else if (InputPreparer.isAddressedToHome(message)) {
                 actors.rounds.handleMessage(inbound);
             } else if (message.hasProbe()) {
                 actors.probes.answerProbe(inbound);

@@ -15,6 +15,7 @@ import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.PlainPledgeScanner;
 import dev.troth.core.clearing.ConditionReferences;
+import dev.troth.core.owner.effect.ClosureReader;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WireSchema;
@@ -145,6 +146,7 @@ final class InputPreparer {
         // Each accepted pledge refers to its sender, and one instance per organization makes comparing them cheap.
         String sender = delivery.sender().intern();
         boolean needsAcknowledgement = false;
+        ClosureReader closures = new ClosureReader();
         for (int index = 0; index < delivery.messages().size(); index++) {
             long sequence = delivery.firstSequence() + index;
             Inbound plain =
@@ -155,7 +157,13 @@ final class InputPreparer {
             needsAcknowledgement |= !(message.inbound() instanceof InboundMessage parsed
                     && parsed.message().getControl() == STREAM_CONTROL_ACKNOWLEDGE);
             cacheHashCode(message.inbound().roundId());
-            messages.add(message);
+            PreparedInput.Message paired = message.pairWithEntry(closures);
+            if (paired != null) {
+                messages.add(paired);
+            }
+        }
+        for (InboundMessage entry : closures.listUnpairedEntries()) {
+            messages.add(new PreparedInput.Message(entry, "no summary follows the closure entry in its delivery"));
         }
         return new PreparedInput.Messages(delivery, messages, needsAcknowledgement);
     }

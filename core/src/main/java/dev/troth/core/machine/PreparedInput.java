@@ -1,6 +1,9 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.actor.Inbound;
+import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.owner.effect.ClosureReader;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.stream.Delivery;
@@ -8,6 +11,7 @@ import dev.troth.ledger.stream.InboxState;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
+import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.Command;
 import dev.troth.proto.PledgeNameRow;
 import java.util.List;
@@ -17,8 +21,35 @@ import org.jspecify.annotations.Nullable;
 
 /** A block's inputs, parsed, validated and in canonical form, with the stored rows that they refer to. Immutable. */
 public final class PreparedInput {
-    /** @param defect why the message is invalid whatever the state, or null */
-    record Message(Inbound inbound, @Nullable String defect) {}
+    /**
+     * @param entry the closure entry that precedes a summary, or null
+     * @param defect why the message is invalid whatever the state, or null
+     */
+    record Message(
+            Inbound inbound,
+            @Nullable ClosureEntry entry,
+            @Nullable String defect) {
+        Message(Inbound inbound, @Nullable String defect) {
+            this(inbound, null, defect);
+        }
+
+        /** Call it for each message of a delivery, in order. Returns null for an entry that {@code closures} retains. */
+        @Nullable
+        Message pairWithEntry(ClosureReader closures) {
+            if (defect != null || !(inbound instanceof InboundMessage parsed)) {
+                return this;
+            }
+            try {
+                ClosureEntry found = closures.readMessage(parsed);
+                if (parsed.message().hasClosureEntry()) {
+                    return null;
+                }
+                return found == null ? this : new Message(parsed, found, null);
+            } catch (InvalidMessageException e) {
+                return new Message(parsed, e.getReason());
+            }
+        }
+    }
 
     /** @param needsAcknowledgement false if the delivery holds only acknowledgements */
     record Messages(Delivery delivery, List<Message> messages, boolean needsAcknowledgement) {}

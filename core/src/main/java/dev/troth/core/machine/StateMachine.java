@@ -115,6 +115,7 @@ public final class StateMachine {
         dispatcher.fireTimers();
         Retirements retirements = actors.organization.getRetirements();
         sendPostponedMessages(dispatcher, input.block.getCheckpoint() || retirements.hasClosingStreams());
+        actors.rounds.getClosures().flushClosures();
         retirements.closeStreams();
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();

@@ -292,7 +292,8 @@ public final class AcceptedPledges implements ClosingPledges {
         return updateSummary().shared;
     }
 
-    boolean hasConditions() {
+    @Override
+    public boolean hasConditions() {
         return updateSummary().hasConditions;
     }
 
@@ -328,8 +329,8 @@ public final class AcceptedPledges implements ClosingPledges {
         return ownerIndexes;
     }
 
-    /** Returns the number of pledges of each member of the audience. */
-    int[] countByOwner() {
+    @Override
+    public int[] countByOwner() {
         int[] counts = new int[audience.size()];
         for (int index = 0; index < size; index += CAPACITY) {
             getChunk(index).countByOwner(counts);

@@ -13,11 +13,11 @@ public final class PreparedDecision {
     private static final int MAX_WORK_AHEAD = 20_000;
 
     private final PrecomputedSelection selection;
-    private final OutcomeMessages messages;
+    private final DecisionMessages messages;
 
     private PreparedDecision(RoundActor round, PrecomputedSelection selection) {
         this.selection = selection;
-        messages = new OutcomeMessages(round, selection.getDecision());
+        messages = DecisionMessages.create(round, selection.getDecision());
         // Each message memoizes its size, which spares the deciding block a pass.
         var _ = selection.getDecision().getSerializedSize();
     }
@@ -49,12 +49,12 @@ public final class PreparedDecision {
     }
 
     /** Returns the messages of the round's {@code decision}, and drops what was prepared. */
-    static OutcomeMessages takeMessages(RoundActor round, RoundDecided decision) {
+    static DecisionMessages takeMessages(RoundActor round, RoundDecided decision) {
         PreparedDecision prepared = round.findPreparedDecision();
         round.setPreparedDecision(null);
         return prepared != null && prepared.hasMessagesOf(decision)
                 ? prepared.messages
-                : new OutcomeMessages(round, decision);
+                : DecisionMessages.create(round, decision);
     }
 
     int getPledgeCount() {

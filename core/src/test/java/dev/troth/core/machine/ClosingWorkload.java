@@ -173,7 +173,10 @@ final class ClosingWorkload {
         }
         roundIds.add(roundId);
         planCommand(federation.getTimeMillis(), roundId, createOpen(roundId, terms));
-        if (isActivationDeferred() && terms.getAudienceCount() > NEWEST_IDS.size()) {
+        // A round with "v5" opens after the activation, which gives it version 5 beside rounds of version 6.
+        if (isActivationDeferred()
+                && terms.getAudienceCount() > NEWEST_IDS.size()
+                && !terms.getAudienceList().contains("v5")) {
             oldRoundOpenings.add(steps.removeLast().action());
         }
         if (drawChance(5)) {

@@ -15,6 +15,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Command;
@@ -26,16 +27,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The first rounds of a home share one deadline. A one-way trip takes 30 ms, and north is a bystander. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_5")
 class CommonDeadlineTest extends Scenario {
     private static final int ROUND_COUNT = 4;
 
     /** Empty rounds that make the deadline common, and precede the others. */
     private static final int EMPTY_ROUND_COUNT = 252;
 
-    CommonDeadlineTest() {
-        super(Rules.NEWEST);
+    CommonDeadlineTest(Rules rules) {
+        super(rules);
     }
 
     @BeforeEach
@@ -171,13 +176,14 @@ class CommonDeadlineTest extends Scenario {
     }
 
     @Test
-    void informsABystanderAfterTheParticipants() {
+    void informsABystanderAfterTheParticipantsOnlyBeforeVersion6() {
         decideWithoutACheckpoint();
         federation.isolate("east", DEADLINE + 2_100);
 
         federation.runUntil(DEADLINE + 30);
         assertThat(getRound("west", "home:r0").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-        assertThat(getRound("north", "home:r0").getStatus()).isNotEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound("north", "home:r0").getStatus() == ROUND_STATUS_FINALIZED)
+                .isEqualTo(initialRules.has(Feature.CLOSURES));
 
         federation.runUntil(DEADLINE + 1_530);
         assertThat(getRound("north", "home:r0").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);

@@ -147,7 +147,7 @@ class ScriptedGrants extends Scenario {
                                         ? DISPOSITION_COMMITTED
                                         : DISPOSITION_UNCONFIRMED);
             }
-            sendMessage(StreamMessage.newBuilder().setOutcome(outcome));
+            federation.deliverScripted("east", ScriptedOutcomes.encodeOutcome(name, rules, outcome.build()));
         }
 
         void sendMessage(StreamMessage.Builder message) {

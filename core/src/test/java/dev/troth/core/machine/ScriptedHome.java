@@ -104,7 +104,7 @@ abstract class ScriptedHome extends Scenario {
                     .setNumber(number)
                     .setDeferred(true);
         }
-        sendMessage(StreamMessage.newBuilder().setOutcome(outcome));
+        federation.deliverScripted("east", ScriptedOutcomes.encodeOutcome("r", roundRules, outcome.build()));
     }
 
     void sendActivate(Integer... numbers) {

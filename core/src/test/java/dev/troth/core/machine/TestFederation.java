@@ -212,13 +212,13 @@ final class TestFederation {
         }
     }
 
-    void deliverScripted(String receiver, ByteString message) {
+    void deliverScripted(String receiver, ByteString... messages) {
         Delivery delivery = numberDelivery(
                 receiver,
                 new Delivery(
                         SCRIPTED,
                         0,
-                        PackedBytes.copyOf(List.of(message)),
+                        PackedBytes.copyOf(List.of(messages)),
                         0,
                         getOrganization(receiver).rules.getVersion()));
         executeBlock(receiver, List.of(delivery), List.of(), random.nextBoolean());

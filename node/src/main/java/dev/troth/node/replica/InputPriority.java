@@ -51,7 +51,8 @@ enum InputPriority {
         return switch (kind) {
             case null -> BACKGROUND;
             case CONTROL -> BACKGROUND;
-            case GRANT_REQUESTS,
+            case CLOSURE_ENTRY,
+                    GRANT_REQUESTS,
                     PROBE,
                     PREPARE,
                     CONFIRM,

@@ -1,0 +1,72 @@
+package dev.troth.core.home.closing;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.wire.WireWriter;
+import dev.troth.proto.ClosureEntry;
+import dev.troth.proto.ConditionInputs;
+import dev.troth.proto.StreamMessage;
+import java.util.Arrays;
+
+/**
+ * Each owner's {@code ClosureEntry} for one decision, serialized as far as it depends on neither the decision's time nor
+ * the round's chain hash. A home computes it before a common deadline. Immutable.
+ */
+public final class ClosureEntries {
+    private static final int DISPOSITION_BITS = 4;
+
+    private final byte[] bytes;
+
+    /** Where each member's fields start in {@link #bytes}, and then where the last one's end. */
+    private final int[] offsets;
+
+    public ClosureEntries(OwnerDecisions decisions) {
+        WireWriter output = new WireWriter();
+        offsets = new int[decisions.getMemberCount() + 1];
+        for (int memberIndex = 0; memberIndex < decisions.getMemberCount(); memberIndex++) {
+            OwnerDecisions.Part part = decisions.findPart(memberIndex);
+            if (part != null) {
+                writePart(output, part, decisions.getConditionalKw());
+            }
+            offsets[memberIndex + 1] = output.getSize();
+        }
+        bytes = Arrays.copyOf(output.getBuffer(), output.getSize());
+    }
+
+    /** Returns whether the member has an accepted pledge. */
+    public boolean hasEntry(int memberIndex) {
+        return offsets[memberIndex] < offsets[memberIndex + 1];
+    }
+
+    /**
+     * Writes the fields of the {@code StreamMessage} with a member's entry.
+     *
+     * @param logHash the chain hash of the round's events, the decision included
+     */
+    public void writeMessage(
+            WireWriter output, int memberIndex, String roundName, boolean hasDeferredEffects, ByteString logHash) {
+        output.writeIdentifier(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
+        int mark = output.beginMessage(StreamMessage.CLOSURE_ENTRY_FIELD_NUMBER);
+        output.writeRawBytes(bytes, offsets[memberIndex], offsets[memberIndex + 1] - offsets[memberIndex]);
+        output.writeLong(ClosureEntry.HAS_DEFERRED_EFFECTS_FIELD_NUMBER, hasDeferredEffects ? 1 : 0);
+        output.writeBytes(ClosureEntry.LOG_HASH_FIELD_NUMBER, logHash);
+        output.endMessage(mark);
+    }
+
+    private static void writePart(WireWriter output, OwnerDecisions.Part part, long conditionalKw) {
+        byte[] dispositions = part.getDispositions();
+        byte[] packed = new byte[(dispositions.length + 1) / 2];
+        for (int position = 0; position < dispositions.length; position++) {
+            packed[position / 2] |= (byte) (dispositions[position] << (position % 2 * DISPOSITION_BITS));
+        }
+        output.writeBytes(ClosureEntry.DISPOSITIONS_FIELD_NUMBER, packed, 0, packed.length);
+        for (int index = 0; index < part.getDetails().size(); index++) {
+            output.writeMessage(
+                    ClosureEntry.DETAILS_FIELD_NUMBER, part.getDetails().get(index));
+        }
+        output.writeLong(ClosureEntry.CONDITIONAL_KW_FIELD_NUMBER, part.hasEffect() ? conditionalKw : 0);
+        ConditionInputs inputs = part.findConditionInputs();
+        if (inputs != null) {
+            output.writeMessage(ClosureEntry.CONDITION_INPUTS_FIELD_NUMBER, inputs);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.troth.core.round;
+
+import com.google.protobuf.ByteString;
+import dev.troth.core.home.closing.ClosureEntries;
+import dev.troth.core.home.closing.OwnerDecisions;
+import dev.troth.core.rules.Feature;
+import dev.troth.proto.Outcome;
+import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundDecided;
+import dev.troth.proto.StreamMessage;
+import java.util.List;
+
+/** The messages of a decision, serialized as far as they depend on neither its time nor the round's chain hash. */
+sealed interface DecisionMessages permits DecisionMessages.InClosure, OutcomeMessages {
+    /** Since rules version 6. */
+    record InClosure(ClosureEntries entries) implements DecisionMessages {
+        @Override
+        public void sendMessages(RoundActor round, OutcomeSummary summary, RoundMessages.Sink sink) {
+            List<String> audience = round.getAudience().getOrganizationIds();
+            String name = round.getName();
+            boolean hasDeferredEffects = !round.getSettlement().getDeferred().isEmpty();
+            ByteString logHash = round.getDigest().getLogHash();
+            for (int index = 0; index < audience.size(); index++) {
+                if (entries.hasEntry(index)) {
+                    int memberIndex = index;
+                    sink.sendSerialized(
+                            audience.get(index),
+                            output -> entries.writeMessage(output, memberIndex, name, hasDeferredEffects, logHash));
+                }
+            }
+            sink.sendSummary(
+                    audience,
+                    StreamMessage.newBuilder()
+                            .setRoundName(name)
+                            .setOutcome(Outcome.newBuilder().setSummary(summary))
+                            .build());
+        }
+    }
+
+    /** The round need not have applied {@code decision}. */
+    static DecisionMessages create(RoundActor round, RoundDecided decision) {
+        var decisions = new OwnerDecisions(round.getPledges(), round.getAudience()::findIndex, decision);
+        return round.getRules().has(Feature.CLOSURES)
+                ? new InClosure(new ClosureEntries(decisions))
+                : new OutcomeMessages(decisions);
+    }
+
+    /** Requires that the round has applied the decision. */
+    void sendMessages(RoundActor round, OutcomeSummary summary, RoundMessages.Sink sink);
+}
