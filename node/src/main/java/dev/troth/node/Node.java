@@ -113,7 +113,7 @@ public final class Node {
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
             loaded.replica().authorizeFirstStart();
         }
-        var warmup = new Warmup(loaded.service()::getFreeHeapBytes);
+        var warmup = new Warmup(loaded.service()::getFreeHeapBytes, files.getMaxRules());
         loaded.service().setWarmupStatus(warmup::isUnfinished);
         warmup.startWhenServing(loaded.service()::isServing);
         List<MeterBinder> meters = List.of(

@@ -43,13 +43,15 @@ public final class InMemoryFederation {
      */
     public InMemoryFederation(
             List<String> organizationIds,
+            Rules rules,
             Function<String, ? extends StateStore> createStore,
             Duration linkDelay,
             BlockListener listener) {
         this.linkDelayMillis = linkDelay.toMillis();
         this.listener = listener;
-        organizationIds.forEach(id -> organizations.put(id, new InMemoryOrganization(id, createStore.apply(id))));
-        Federation.Builder file = Federation.newBuilder().setId("in-memory").setRulesVersion(Rules.NEWEST.encode());
+        organizationIds.forEach(
+                id -> organizations.put(id, new InMemoryOrganization(id, rules, createStore.apply(id))));
+        Federation.Builder file = Federation.newBuilder().setId("in-memory").setRulesVersion(rules.encode());
         organizations.values().forEach(organization -> file.addOrganizations(organization.toProto()));
         organizations.values().forEach(organization -> organization.addGenesis(file.build(), ADMIN));
     }

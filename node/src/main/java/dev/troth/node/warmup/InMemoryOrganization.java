@@ -45,6 +45,7 @@ final class InMemoryOrganization {
     private static final int TIMER_WORK = 2_000;
 
     private final String id;
+    private final Rules rules;
     private final RandomGenerator random;
     private final List<SigningKey> keys;
     private final StateStore store;
@@ -63,7 +64,8 @@ final class InMemoryOrganization {
     private boolean isClosing;
 
     /** The keys derive from {@code id}, and so are not secret. */
-    InMemoryOrganization(String id, StateStore store) {
+    InMemoryOrganization(String id, Rules rules, StateStore store) {
+        this.rules = rules;
         this.id = id;
         this.store = store;
         random = new SplittableRandom(id.hashCode());
@@ -136,7 +138,7 @@ final class InMemoryOrganization {
                 .setMaxChargedBytes(maxChargedBytes)
                 .setTimerWork(TIMER_WORK)
                 .setPledgeMemoryGib(1)
-                .setRulesVersion(Rules.NEWEST.getVersion())
+                .setRulesVersion(rules.getVersion())
                 .setSaltSeed(ByteString.copyFrom(saltSeed))
                 .setCheckpoint(timeMillis >= checkpointMillis + CHECKPOINT_INTERVAL_MILLIS && !isClosing)
                 .build()

@@ -1,5 +1,7 @@
 package dev.troth.node.warmup;
 
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.node.history.BlockListener;
@@ -53,8 +55,10 @@ final class SyntheticMarket {
     /** The longest makes an organization overdue. */
     private static final List<Long> PAUSES_MILLIS = List.of(30L, 60L, 150L, 300L, 1_300L);
 
+    private static final int RESPONSES_PER_DECLINE = 16;
     private static final long FLUSH_INTERVAL_MILLIS = 250;
 
+    private final Rules rules;
     private final RandomGenerator random;
     private final InMemoryFederation federation;
     private final List<String> resourceIds = new ArrayList<>();
@@ -64,9 +68,10 @@ final class SyntheticMarket {
     private long timeMillis;
     private long flushMillis;
 
-    SyntheticMarket(long startMillis, RandomGenerator random, BlockListener listener) {
+    SyntheticMarket(Rules rules, long startMillis, RandomGenerator random, BlockListener listener) {
+        this.rules = rules;
         this.random = random;
-        federation = new InMemoryFederation(ORGANIZATION_IDS, _ -> new MemoryStateStore(), LINK_DELAY, block -> {
+        federation = new InMemoryFederation(ORGANIZATION_IDS, rules, _ -> new MemoryStateStore(), LINK_DELAY, block -> {
             listener.onCertified(block);
             unacknowledgedEffects.addAll(block.output().effects());
         });
@@ -115,7 +120,7 @@ final class SyntheticMarket {
                 Identifiers.getOrganizationId(pledge.getTerms().getResource()), InMemoryFederation.ADMIN, command);
     }
 
-    /** The other effects stay unacknowledged, so that their rounds keep a timer for the warning. */
+    /** A few declines call standby. The other effects stay unacknowledged, so that their rounds keep a timer for the warning. */
     private void acknowledgeEffects() {
         for (IssuedEffect effect : unacknowledgedEffects.subList(0, unacknowledgedEffects.size() / 4)) {
             federation.addCommand(
@@ -124,7 +129,10 @@ final class SyntheticMarket {
                     Command.newBuilder()
                             .setRespondToEffect(RespondToEffectRequest.newBuilder()
                                     .setEffectId(effect.toProto().getId())
-                                    .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)));
+                                    .setResponse(
+                                            random.nextInt(RESPONSES_PER_DECLINE) == 0
+                                                    ? EffectResponse.EFFECT_RESPONSE_DECLINED
+                                                    : EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)));
         }
         unacknowledgedEffects.clear();
     }
@@ -178,8 +186,8 @@ final class SyntheticMarket {
                 .setTargetKw(1 + offeredKw * random.nextInt(50, 110) / 100)
                 .setDeadlineMillis(deadlineMillis + (index % 16 == 0 ? random.nextInt(-500, 500) : 0))
                 .setWindow(createWindow(random.nextInt(WINDOW_COUNT), 1));
-        if (index % 16 == 1) {
-            terms.setCapKw(terms.getTargetKw());
+        if (index % 4 == 1) {
+            addMarketTerms(terms, pledges.subList(firstIndex, pledges.size()));
         }
         federation.addCommand(
                 homeId,
@@ -187,6 +195,23 @@ final class SyntheticMarket {
                 Command.newBuilder()
                         .setOpenRound(
                                 OpenRoundRequest.newBuilder().setName(name).setTerms(terms)));
+    }
+
+    /** Gives the round a cap and its pledges prices. Most such rounds also have {@code max_kw} and standby. */
+    private void addMarketTerms(RoundTerms.Builder terms, List<SubmitPledgeRequest> roundPledges) {
+        long capKw = 1 + terms.getTargetKw() / 2;
+        terms.setTargetKw(capKw).setCapKw(capKw);
+        boolean hasStandby = rules.has(Feature.CONTINGENCIES) && random.nextInt(4) > 0;
+        if (hasStandby) {
+            terms.setMaxKw(capKw + capKw / 20).setStandbyKw(1 + capKw / 5);
+        }
+        roundPledges.replaceAll(pledge -> {
+            PledgeTerms.Builder bid = pledge.getTerms().toBuilder();
+            bid.setPricePerMwh(random.nextLong(20, 400))
+                    .setMinKw(random.nextBoolean() ? 1 + bid.getKw() / 4 : 0)
+                    .setStandby(hasStandby && random.nextInt(8) > 0);
+            return pledge.toBuilder().setTerms(bid).build();
+        });
     }
 
     /** Plans one pledge, or two that require each other. */

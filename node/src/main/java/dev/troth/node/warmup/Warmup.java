@@ -1,5 +1,6 @@
 package dev.troth.node.warmup;
 
+import dev.troth.core.rules.Rules;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -36,10 +37,15 @@ public final class Warmup {
     private static final int ROUNDS_PER_MARKET = 1_000;
 
     private final LongSupplier freeHeapBytes;
+    private final Rules rules;
     private volatile boolean unfinished;
 
-    /** @param freeHeapBytes what the replica's state leaves of its heap budget */
-    public Warmup(LongSupplier freeHeapBytes) {
+    /**
+     * @param freeHeapBytes what the replica's state leaves of its heap budget
+     * @param rules the newest that the replica may activate
+     */
+    public Warmup(LongSupplier freeHeapBytes, Rules rules) {
+        this.rules = rules;
         this.freeHeapBytes = freeHeapBytes;
     }
 
@@ -61,7 +67,7 @@ public final class Warmup {
         try {
             for (int index = 0; index < MARKET_COUNT; index++) {
                 var api = new SyntheticApi(SyntheticMarket.ORGANIZATION_IDS.get(1));
-                new SyntheticMarket(System.currentTimeMillis(), random, block -> {
+                new SyntheticMarket(rules, System.currentTimeMillis(), random, block -> {
                             api.onCertified(block);
                             afterBlock.run();
                             if (!hasMemory()) {

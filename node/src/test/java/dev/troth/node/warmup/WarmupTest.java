@@ -3,6 +3,7 @@ package dev.troth.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.proto.Event;
 import dev.troth.proto.RoundEvent;
@@ -16,13 +17,17 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WarmupTest {
-    @Test
-    void syntheticMarketDecidesEveryRoundAndIssuesEffects() {
+    /** An organization can limit itself to any version. */
+    @ParameterizedTest
+    @EnumSource
+    void syntheticMarketDecidesEveryRoundAndIssuesEffects(Rules rules) {
         List<BlockOutput> outputs = new ArrayList<>();
         var api = new SyntheticApi(SyntheticMarket.ORGANIZATION_IDS.getFirst());
-        new SyntheticMarket(1_800_000_000_000L, new SplittableRandom(1), block -> {
+        new SyntheticMarket(rules, 1_800_000_000_000L, new SplittableRandom(1), block -> {
                     api.onCertified(block);
                     outputs.add(block.output());
                 })
@@ -44,6 +49,7 @@ class WarmupTest {
         Set<RoundEvent.KindCase> eventKinds = EnumSet.noneOf(RoundEvent.KindCase.class);
         for (int index = 0; index < 3; index++) {
             new SyntheticMarket(
+                            Rules.NEWEST,
                             1_800_000_000_000L,
                             random,
                             block -> block.output()
@@ -54,7 +60,11 @@ class WarmupTest {
                     .clearRounds(300);
         }
 
-        assertThat(eventKinds).contains(RoundEvent.KindCase.ACTIVATION_APPLIED, RoundEvent.KindCase.READINESS_CHANGED);
+        assertThat(eventKinds)
+                .contains(
+                        RoundEvent.KindCase.ACTIVATION_APPLIED,
+                        RoundEvent.KindCase.READINESS_CHANGED,
+                        RoundEvent.KindCase.STANDBY_CALLED);
     }
 
     /** The warm-up runs beside the replica's own state machine, which would diverge and halt if the two shared mutable state. */
@@ -71,7 +81,7 @@ class WarmupTest {
     void endsAfterTheBlockInWhichTheStateNeedsItsMemory() {
         var freeBytes = new AtomicLong(Warmup.MIN_FREE_HEAP_BYTES + 1);
 
-        assertThat(new Warmup(freeBytes::get).clearMarkets(freeBytes::decrementAndGet))
+        assertThat(new Warmup(freeBytes::get, Rules.NEWEST).clearMarkets(freeBytes::decrementAndGet))
                 .isFalse();
 
         assertThat(freeBytes).hasValue(Warmup.MIN_FREE_HEAP_BYTES - 1);
@@ -99,6 +109,7 @@ class WarmupTest {
     private static List<ByteString> listHeaders(long seed) {
         List<ByteString> headers = new ArrayList<>();
         new SyntheticMarket(
+                        Rules.NEWEST,
                         1_800_000_000_000L,
                         new SplittableRandom(seed),
                         block -> headers.add(block.sealed().getHeaderBytes()))
