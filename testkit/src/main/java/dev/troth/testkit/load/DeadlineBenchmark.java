@@ -12,10 +12,12 @@ import dev.troth.testkit.workload.GateWorkload;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
 import dev.troth.testkit.workload.Workloads;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,7 @@ final class DeadlineBenchmark {
             default -> throw new IllegalArgumentException("-Dgate=" + gate + " is neither plain nor market");
         };
         List<String> organizationIds = traffic.organizationIds();
-        TrafficRecorder.Recording recording = TrafficRecorder.recordWorkload(
+        Supplier<TrafficRecorder.Recording> recorder = () -> TrafficRecorder.recordWorkload(
                 workload,
                 organizationIds,
                 Stream.generate(MemoryStateStore::new)
@@ -61,6 +63,9 @@ final class DeadlineBenchmark {
                         .toList(),
                 blockInterval,
                 new RecordedOrganization.Settings(rules, /* closesGates= */ gate != null));
+        String file = System.getProperty("recording");
+        TrafficRecorder.Recording recording =
+                file == null ? recorder.get() : TrafficRecorder.readOrRecord(Path.of(file), recorder);
         long deadlineMillis = recording.startMillis()
                 + TimeUnit.NANOSECONDS.toMillis(workload.rounds().getLast().deadlineNanos());
         for (int pass = 1; pass <= passCount; pass++) {

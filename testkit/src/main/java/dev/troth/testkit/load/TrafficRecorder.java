@@ -1,17 +1,29 @@
 package dev.troth.testkit.load;
 
 import dev.troth.core.store.StateStore;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Command;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Slice;
+import dev.troth.testkit.load.RecordedOrganization.RecordedBlock;
 import dev.troth.testkit.load.RecordedOrganization.Settings;
 import dev.troth.testkit.workload.PlannedPledge;
 import dev.troth.testkit.workload.Workload;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Runs a workload through a federation in virtual time. A slice arrives one block interval after it was sent. */
 final class TrafficRecorder {
@@ -52,6 +64,36 @@ final class TrafficRecorder {
         recorder.provision();
         recorder.submitPledges(blockInterval.toNanos());
         return new Recording(recorder.organizations.getFirst().getBlocks(), recorder.clock.toEpochMillis(0));
+    }
+
+    /** Returns the recording in {@code file}. If there is no such file, it first writes that of {@code recorder}. */
+    static Recording readOrRecord(Path file, Supplier<Recording> recorder) {
+        try {
+            if (Files.notExists(file)) {
+                List<RecordedBlock> recorded = recorder.get().blocks();
+                try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
+                    for (RecordedBlock block : recorded) {
+                        ArchivedBlock.newBuilder()
+                                .setBlock(block.bytes())
+                                .setCertificate(block.certificate())
+                                .build()
+                                .writeDelimitedTo(output);
+                    }
+                }
+            }
+            List<RecordedBlock> blocks = new ArrayList<>();
+            try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+                ArchivedBlock block;
+                while ((block = ArchivedBlock.parseDelimitedFrom(input)) != null) {
+                    BlockHeader header =
+                            BlockHeader.parseFrom(block.getCertificate().getHeader());
+                    blocks.add(new RecordedBlock(block.getBlock(), header.getTimeMillis(), block.getCertificate()));
+                }
+            }
+            return new Recording(blocks, START.toEpochMilli());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot use -Drecording=" + file, e);
+        }
     }
 
     private void provision() {
