@@ -136,6 +136,7 @@ class ClosureEntryTest extends ScriptedGrants {
     /** The decline crosses the outcome. It cancels its own 10 kW, and possibly the 5 kW that have a condition. */
     @Test
     void subtractsTheEntrysConditionalKwInANotice() {
+        federation.runUntil(DEADLINE);
         federation.execute("east", AGENT, createResponse("east:first-1", EFFECT_RESPONSE_DECLINED));
 
         deliver(serializeEntry("first", createEntry()), serializeSummary("first"));
