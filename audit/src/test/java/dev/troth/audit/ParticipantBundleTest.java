@@ -67,6 +67,8 @@ class ParticipantBundleTest {
                 ClosingHistory.run(Rules.VERSION_4),
                 DeliveryHistory.run(Rules.VERSION_4, _ -> {}),
                 ContingencyHistory.run(),
+                ClosingHistory.run(Rules.VERSION_6),
+                DeliveryHistory.run(Rules.VERSION_6, _ -> {}),
                 DeliveryHistory.runWithUpgrades(Rules.VERSION_3))) {
             for (ScriptedOrganization participant : history.getOrganizations()) {
                 Map<String, List<Long>> index = buildIndex(participant);
@@ -94,7 +96,8 @@ class ParticipantBundleTest {
                         assertThat(verified.disagreements()).as(roundId).isEmpty();
                         if (BundleVerifier.verify(history.getFederation(), history.exportRound(roundId))
                                         .isSettled()
-                                && verified.findOutcome() != null) {
+                                && verified.findOutcome() != null
+                                && !verified.hasOnlySummary()) {
                             assertThat(verified.isSettled()).as(roundId).isTrue();
                         }
                         RoundExplanation explanation = ParticipationExplainer.explain(verified);
@@ -119,6 +122,7 @@ class ParticipantBundleTest {
                         "prepare",
                         "votes",
                         "precommit",
+                        "closure_entry",
                         "outcome",
                         "applied",
                         "activate",
@@ -288,7 +292,10 @@ class ParticipantBundleTest {
     }
 
     private static void assertMatchesState(RoundExplanation explanation, Round round) {
-        assertThat(explanation.getSettled()).as(round.getId()).isEqualTo(round.getDecidedAtMillis() != 0);
+        boolean hasOwnOutcome = round.getRulesVersion() < 6 || round.getPledgesCount() > 0;
+        assertThat(explanation.getSettled())
+                .as(round.getId())
+                .isEqualTo(round.getDecidedAtMillis() != 0 && hasOwnOutcome);
         assertThat(explanation.getTerms()).isEqualTo(round.getTerms());
         assertThat(explanation.getPledgesList().stream()
                         .filter(pledge -> !pledge.hasRefusal())

@@ -189,7 +189,9 @@ class ParticipantExplanationTest extends ScriptedHistory {
                         .getTimelineList())
                 .extracting(entry -> entry.getDescription())
                 .noneMatch(description -> description.startsWith("{"))
-                .contains("reported that 10 committed kW have a condition", "asked to withdraw pledge number 1");
+                .contains(
+                        "sent the participant's part of the outcome, in which 10 committed kW have a condition",
+                        "asked to withdraw pledge number 1");
     }
 
     private void decideRoundWithStandby() {

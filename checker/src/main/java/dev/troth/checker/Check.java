@@ -64,6 +64,8 @@ public enum Check {
     RETIREMENT,
     /** The hashes of a round's terms, events and outcome are the true ones. */
     CERTIFIED_TERMS,
+    /** From rules version 6, a decision's block sends each member its part, in order, and the member logs that part. */
+    CLOSURES,
     /** A round has one rules version, which each block that executes it includes. */
     RULES_VERSION,
     /** No agent is told to act while something that it depends on is known to be silent or declined, without a notice. */

@@ -13,6 +13,7 @@ final class HomePledge {
     final int number;
     final long fingerprint;
     final boolean shared;
+    final boolean conditional;
     final long kw;
 
     /** Of a shared pledge in an undecided version 4 round. */
@@ -80,6 +81,7 @@ final class HomePledge {
         this.number = number;
         this.fingerprint = Terms.getFingerprint(offer.getTerms());
         this.shared = Terms.isShared(offer.getTerms());
+        this.conditional = offer.getTerms().hasCondition();
         this.kw = offer.getTerms().getKw();
         this.countedKw = Terms.getProduct(offer.getProduct()).equals(Terms.getProduct(product))
                 ? offer.getTerms().getKw()

@@ -110,6 +110,9 @@ final class OrganizationModel {
             owners.scan.endBlock(context);
             escrow.validities.endBlock(context);
         }
+        if (context.getVersion().includesVersion6()) {
+            new ClosureChecker(this, context, violations).checkMessages(events);
+        }
     }
 
     Stream<String> streamRoundIds() {

@@ -51,4 +51,8 @@ record RulesVersion(int number) {
     boolean includesVersion5() {
         return number >= 5;
     }
+
+    boolean includesVersion6() {
+        return number >= 6;
+    }
 }

@@ -31,6 +31,10 @@ public enum Mutation {
     CEILING_IGNORED,
     /** A notice that a closure entry causes ignores the entry's conditional kW. */
     CLOSURE_CONDITIONAL_KW_IGNORED,
+    /** One invalid closure entry discards the rest of its delivery. */
+    CLOSURE_DISCARDED_AFTER_DEFECT,
+    /** A round's summary stays pending while the round sends its next message. */
+    CLOSURE_FOLLOWS_NEXT_MESSAGE,
     /** A summary takes the oldest closure entry, so one missing entry shifts those of the later rounds. */
     CLOSURE_PAIRED_BY_POSITION,
     /** A follower commits each entry of the current term that it has synced, without a majority. */
@@ -123,6 +127,8 @@ public enum Mutation {
     SKIPPED_DUPLICATE_CHECK,
     /** The Raft log reports its records as durable without syncing them. */
     SKIPPED_FSYNC,
+    /** The last receiver of a shared batch does not get it. */
+    SKIPPED_SHARED_BATCH,
     /** A probe answer stays fresh for ever. */
     STALE_PROBE_COUNTED,
     /** An answer stays fresh for ever. */

@@ -101,7 +101,7 @@ public final class ParticipationExplainer {
                 .setAbandoned(participation.isAbandoned())
                 .setParticipantId(participation.participantId())
                 .addAllDisagreements(participation.disagreements())
-                .addAllNotProven(VerifiedParticipation.NOT_PROVEN)
+                .addAllNotProven(participation.listUnprovenClaims())
                 .build();
     }
 
@@ -118,6 +118,9 @@ public final class ParticipationExplainer {
                                 message.getOffer().getTerms());
             case CONDITIONAL_KW -> "reported that " + message.getConditionalKw() + " committed kW have a condition";
             case CONDITION_INPUTS -> "sent the inputs of the participant's conditions";
+            case CLOSURE_ENTRY ->
+                "sent the participant's part of the outcome, in which "
+                        + message.getClosureEntry().getConditionalKw() + " committed kW have a condition";
             case CONFIRM -> "asked the participant to confirm its pledges";
             case WITHDRAW ->
                 "asked to withdraw pledge number " + message.getWithdraw().getNumber();

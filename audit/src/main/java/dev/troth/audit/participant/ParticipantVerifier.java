@@ -65,13 +65,17 @@ public final class ParticipantVerifier {
         ByteString termsHash = rules.has(Feature.CERTIFIED_TERMS)
                 ? RoundHashes.hashTerms(roundId, announce.getTerms())
                 : ByteString.EMPTY;
+        List<VerifiedMessage> joined = ClosureOutcomes.joinEntry(received);
+        List<String> disagreements =
+                new ArrayList<>(ClosureOutcomes.listDisagreements(received, rules.has(Feature.CLOSURES)));
+        disagreements.addAll(AgreementCheck.listDisagreements(rules, termsHash, joined, sent, abandonments));
         return new VerifiedParticipation(
                 roundId,
                 bundle.getParticipantId(),
-                List.copyOf(received),
+                joined,
                 List.copyOf(sent),
                 List.copyOf(abandonments),
-                AgreementCheck.listDisagreements(rules, termsHash, received, sent, abandonments));
+                List.copyOf(disagreements));
     }
 
     private static List<VerifiedMessage> verifyBatch(ParticipantBundle bundle, BundleKeys keys, BundleBatch batch)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The certified messages of one round between its home and one participant.
  *
- * @param received the home's messages in stream order, from the announcement
+ * @param received the home's messages in stream order, from the announcement. A summary includes its closure entry.
  * @param sent the participant's messages in stream order
  * @param abandonments the participant's Abandoned message to itself, if it retired the home while the round was live
  * @param disagreements empty if the two sides agree
@@ -32,10 +32,26 @@ public record VerifiedParticipation(
         List<VerifiedMessage> abandonments,
         List<String> disagreements) {
     /** What only the home's bundle or a replay can show. */
-    public static final List<String> NOT_PROVEN = List.of(
+    private static final List<String> NOT_PROVEN = List.of(
             "the pledges and effects of other organizations",
             "that the home decided by the rules, and sent every participant the same outcome",
             "that no message is omitted on which no listed one depends, such as a refused offer, a decline or a notice");
+
+    public List<String> listUnprovenClaims() {
+        return hasOnlySummary()
+                ? Stream.concat(NOT_PROVEN.stream(), Stream.of("that the participant had no accepted pledge"))
+                        .toList()
+                : NOT_PROVEN;
+    }
+
+    /**
+     * Returns whether the outcome is a summary that the whole audience shares, without an entry. An owner's bundle that
+     * omits all its pledges looks the same as that of a member without pledges.
+     */
+    public boolean hasOnlySummary() {
+        Outcome outcome = findOutcome();
+        return outcome != null && !outcome.hasDispositions() && getRules().has(Feature.CLOSURES);
+    }
 
     /** Returns null if the bundle ends before the home's outcome. */
     public @Nullable Outcome findOutcome() {
@@ -62,6 +78,7 @@ public record VerifiedParticipation(
         Outcome outcome = findOutcome();
         return outcome != null
                 && !isAbandoned()
+                && !hasOnlySummary()
                 && (hasApplied() || outcome.getDispositions().getNumbersCount() == 0)
                 && disagreements.isEmpty()
                 && (!abandonments.isEmpty() || !hasPendingEffect(outcome));
@@ -74,9 +91,7 @@ public record VerifiedParticipation(
                         pledge.detail().getDeferred() || pledge.disposition() == Disposition.DISPOSITION_STANDBY)
                 .map(PledgeOutcome::number)
                 .collect(Collectors.toCollection(HashSet::new));
-        boolean answersActivation = Rules.decode(
-                        received.getFirst().message().getAnnounce().getRulesVersion())
-                .has(Feature.ACKNOWLEDGED_ACTIVATION);
+        boolean answersActivation = getRules().has(Feature.ACKNOWLEDGED_ACTIVATION);
         for (VerifiedMessage verified : Iterables.concat(received, sent)) {
             StreamMessage message = verified.message();
             List<Integer> endedNumbers = switch (message.getKindCase()) {
@@ -93,6 +108,10 @@ public record VerifiedParticipation(
             endedNumbers.forEach(pendingNumbers::remove);
         }
         return !pendingNumbers.isEmpty();
+    }
+
+    private Rules getRules() {
+        return Rules.decode(received.getFirst().message().getAnnounce().getRulesVersion());
     }
 
     private static List<Integer> listActivateNumbers(Activate activate) {

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 record CheckedBundle(
         String roundId,
         boolean isSettled,
+        boolean hasOnlySummary,
         String summary,
         List<String> remarks,
         List<String> disagreements,
@@ -28,6 +29,7 @@ record CheckedBundle(
             return new CheckedBundle(
                     part.roundId(),
                     part.isSettled(),
+                    part.hasOnlySummary(),
                     ParticipationText.summarize(part),
                     ParticipationText.listClaims(part),
                     part.disagreements(),
@@ -37,6 +39,7 @@ record CheckedBundle(
         return new CheckedBundle(
                 round.roundId(),
                 round.isSettled(),
+                /* hasOnlySummary= */ false,
                 BundleText.summarize(round),
                 List.of(),
                 List.of(),

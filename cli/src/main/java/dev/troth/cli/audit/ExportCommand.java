@@ -85,8 +85,11 @@ final class ExportCommand extends VerifyingCommand {
         // The file is kept, because certified messages that disagree are evidence.
         verified.requireAgreement();
         if (!verified.isSettled()) {
-            getErr().println(
-                            "troth: the round is not settled, so `troth audit verify` accepts this bundle only with --allow-unsettled");
+            getErr().println("troth: "
+                    + (verified.hasOnlySummary()
+                            ? "no message proves that the participant had no pledge"
+                            : "the round is not settled")
+                    + ", so `troth audit verify` accepts this bundle only with --allow-unsettled");
         }
     }
 

@@ -18,7 +18,9 @@ final class ParticipationText {
                 + " at participant " + part.participantId()
                 + (part.isAbandoned()
                         ? ", which ABANDONED it; "
-                        : part.isSettled() ? "; " : ", whose part is NOT settled; ")
+                        : part.hasOnlySummary()
+                                ? ", of which it lists no pledge; "
+                                : part.isSettled() ? "; " : ", whose part is NOT settled; ")
                 + part.received().size() + " messages from the home and "
                 + part.sent().size() + " to it";
     }
@@ -30,7 +32,7 @@ final class ParticipationText {
             listAgreedFacts(part).forEach(fact -> lines.add("proven: " + fact));
         }
         part.disagreements().forEach(disagreement -> lines.add("disagreement: " + Text.sanitize(disagreement)));
-        VerifiedParticipation.NOT_PROVEN.forEach(claim -> lines.add("not proven: " + claim));
+        part.listUnprovenClaims().forEach(claim -> lines.add("not proven: " + claim));
         return lines;
     }
 
@@ -41,8 +43,11 @@ final class ParticipationText {
         Outcome outcome = part.findOutcome();
         if (outcome != null) {
             facts.add("the home certified that the round " + EventDescriptions.describeOutcome(outcome.getSummary())
-                    + ", and that it accepted exactly the listed "
-                    + outcome.getDispositions().getNumbersCount() + " pledges of " + part.participantId());
+                    + (part.hasOnlySummary()
+                            ? ""
+                            : ", and that it accepted exactly the listed "
+                                    + outcome.getDispositions().getNumbersCount() + " pledges of "
+                                    + part.participantId()));
         }
         if (part.hasApplied()) {
             facts.add(part.participantId() + " logged exactly the effects and releases of that outcome");

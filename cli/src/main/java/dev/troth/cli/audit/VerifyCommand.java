@@ -49,6 +49,11 @@ final class VerifyCommand extends VerifyingCommand {
     private void verifyBundle(Federation trusted, ByteString content) throws VerificationException {
         CheckedBundle bundle = CheckedBundle.verify(trusted, content);
         bundle.requireAgreement();
+        if (bundle.hasOnlySummary() && !allowUnsettled) {
+            throw new VerificationException("the bundle of " + bundle.roundId()
+                    + " has only the outcome's summary: the participant had no pledge, or all were removed."
+                    + " The home's bundle shows which. Accept the summary with --allow-unsettled");
+        }
         if (!bundle.isSettled() && !allowUnsettled) {
             throw new VerificationException("the bundle of " + bundle.roundId()
                     + " ends before the round is settled: later events were removed, or the export was early."

@@ -46,6 +46,9 @@ final class Dispatcher {
     private final FlowController flow;
     private final ClosureReader localClosures = new ClosureReader();
 
+    /** Only a mutation point reads it. */
+    private boolean hasRejectedOutcome;
+
     Dispatcher(Actors actors, PreparedInput input, FlowController flow) {
         this.flow = flow;
         this.actors = actors;
@@ -66,6 +69,9 @@ final class Dispatcher {
             for (int index = 0; index < delivery.messages().size(); index++) {
                 prefetcher.prefetchMessages(Prefetcher.getGroupAt(delivery.messages(), index));
                 deliverMessage(delivery.messages().get(index));
+                if (Mutation.CLOSURE_DISCARDED_AFTER_DEFECT.isActive() && hasRejectedOutcome) {
+                    break;
+                }
             }
         }
     }
@@ -233,6 +239,7 @@ final class Dispatcher {
 
     private void rejectMessage(InboundMessage inbound, String reason) {
         actors.organization.recordInvalidMessage(inbound, reason);
+        hasRejectedOutcome |= inbound.message().hasOutcome();
         if (inbound.message().hasOffer() || inbound.message().hasWithdraw()) {
             actors.rounds.refuseInvalidRequest(inbound, reason);
         }

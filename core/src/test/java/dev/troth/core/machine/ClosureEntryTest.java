@@ -167,7 +167,7 @@ class ClosureEntryTest extends ScriptedGrants {
     }
 
     private void openRound(String name, Rules rules) {
-        var round = new ScriptedRound(name, rules, createRoundTerms(10));
+        var round = new ScriptedRound(name, rules, createRoundTerms(10).setProduct("shed"));
         assertThat(round.tryPledge(createFirm(PLANT, 10)).getMessage()).isEmpty();
     }
 

@@ -8,7 +8,11 @@ import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.BundleExporter;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.audit.explain.ParticipationExplainer;
 import dev.troth.audit.explain.RoundExplainer;
+import dev.troth.audit.participant.ParticipantBundleWriter;
+import dev.troth.audit.participant.ParticipantVerifier;
+import dev.troth.audit.participant.VerifiedParticipation;
 import dev.troth.ledger.VerificationException;
 import dev.troth.node.history.BlockHistory;
 import dev.troth.proto.EffectState;
@@ -29,7 +33,7 @@ import java.util.stream.IntStream;
 /** Exports a round from a replica's archive, as a regulator would, and verifies it with the federation file alone. */
 record BundleCheck(RunContext context, Federation federation, BlockMonitor monitor) {
     /** {@code lastEvent} is the last event of a settled round whose home {@code replica} belongs to. */
-    void checkRound(SimulatedReplica replica, Event lastEvent) {
+    RoundExplanation checkRound(SimulatedReplica replica, Event lastEvent) {
         BlockHistory history = replica.getHistory();
         ByteString.Output bundle = ByteString.newOutput();
         try {
@@ -39,12 +43,52 @@ record BundleCheck(RunContext context, Federation federation, BlockMonitor monit
             if (!round.isSettled() || !round.events().getLast().event().equals(lastEvent)) {
                 throw context.createFailure("the bundle of " + lastEvent.getActorId() + " lacks the end of its log");
             }
-            checkExplanation(RoundExplainer.explain(round), findUnreportedPledgeIds(round));
+            RoundExplanation explanation = RoundExplainer.explain(round);
+            checkExplanation(explanation, findUnreportedPledgeIds(round));
+            context.incrementCounter("verified_bundle");
+            return explanation;
         } catch (IOException | VerificationException e) {
             throw context.createFailure(
                     "the bundle of " + lastEvent.getActorId() + " from " + replica + " is invalid", e);
         }
-        context.incrementCounter("verified_bundle");
+    }
+
+    /** Requires that the bundle of {@code memberId} verifies, and gives its pledges what the home's bundle gives them. */
+    void checkParticipant(String memberId, SimulatedReplica replica, RoundExplanation atHome) {
+        String description = "the bundle of " + atHome.getRoundId() + " from participant " + replica;
+        BlockHistory history = replica.getHistory();
+        ByteString.Output bundle = ByteString.newOutput();
+        try {
+            var writer = new ParticipantBundleWriter(atHome.getRoundId(), memberId, history::getKeyHistory, bundle);
+            for (long height = 1; height <= history.getCertifiedHeight(); height++) {
+                writer.addBlock(history.readBlock(height));
+            }
+            if (!writer.hasMessages()) {
+                return;
+            }
+            writer.finishBundle();
+            VerifiedParticipation part = ParticipantVerifier.verify(federation, bundle.toByteString());
+            if (!part.disagreements().isEmpty()) {
+                throw context.createFailure(description + " has disagreements=" + part.disagreements());
+            }
+            if (part.isSettled()
+                    && part.abandonments().isEmpty()
+                    && !listOutcomes(ParticipationExplainer.explain(part), memberId)
+                            .equals(listOutcomes(atHome, memberId))) {
+                throw context.createFailure(description + " gives its pledges other outcomes than the home's");
+            }
+        } catch (IOException | VerificationException e) {
+            throw context.createFailure(description + " is invalid", e);
+        }
+        context.incrementCounter("verified_participant_bundle");
+    }
+
+    private static List<String> listOutcomes(RoundExplanation explanation, String ownerId) {
+        return explanation.getPledgesList().stream()
+                .filter(pledge -> !pledge.hasRefusal()
+                        && Identifiers.getOrganizationId(pledge.getId()).equals(ownerId))
+                .map(pledge -> pledge.getId() + " " + pledge.getDisposition() + " " + pledge.getCommittedKw())
+                .toList();
     }
 
     /** Returns the pledges of retired owners, apart from those whose effect the owner had certified to be issued or not. */

@@ -47,7 +47,7 @@ final class InvalidMessages {
                 : roundIds.get(Math.max(0, roundIds.size() - choices.drawInt(1, 6)));
         int number = choices.drawElement(List.of(1, 1, 2, 0, -1, Integer.MAX_VALUE));
         StreamMessage.Builder message = StreamMessage.newBuilder().setRoundName(Identifiers.getName(roundId));
-        switch (choices.drawInt(0, 22)) {
+        switch (choices.drawInt(0, 24)) {
             case 0 -> message.setVotes(Votes.newBuilder().addReady(number));
             case 1 ->
                 message.setVotes(
@@ -102,6 +102,8 @@ final class InvalidMessages {
             case 21 ->
                 message.clearRoundName().setProbeAnswer(ProbeAnswer.newBuilder().setRequestTimeMillis(number));
             case 22 -> message.setWarning(Warning.newBuilder().addUnacknowledgedNumbers(number));
+            case 23 -> message.getClosureEntryBuilder().setDispositions(choices.drawBytes(choices.drawInt(0, 2)));
+            case 24 -> message.getOutcomeBuilder().getSummaryBuilder().setStatus(RoundStatus.ROUND_STATUS_FINALIZED);
             default -> {
                 return choices.drawBytes(choices.drawInt(0, 32));
             }

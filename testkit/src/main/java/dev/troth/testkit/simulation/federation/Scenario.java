@@ -5,6 +5,7 @@ import dev.troth.checker.HistoryChecker;
 import dev.troth.checker.history.History;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Event;
+import dev.troth.proto.RoundExplanation;
 import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.checker.LogReplay;
 import dev.troth.testkit.simulation.Profile;
@@ -100,6 +101,7 @@ public final class Scenario {
             case 1 -> Rules.VERSION_4;
             case 2 -> Rules.VERSION_2;
             case 3 -> Rules.VERSION_3;
+            case 4 -> seed / RULES_SEED_INTERVAL % 2 == 0 ? Rules.VERSION_5 : Rules.NEWEST;
             default -> Rules.NEWEST;
         };
     }
@@ -263,7 +265,11 @@ public final class Scenario {
         for (Event lastEvent : choices.drawSubset(monitor.listLastRoundEvents(), 0.15)) {
             SimulatedOrganization home =
                     federation.getOrganization(Identifiers.getOrganizationId(lastEvent.getActorId()));
-            bundles.checkRound(choices.drawElement(home.getReplicas()), lastEvent);
+            RoundExplanation explanation = bundles.checkRound(choices.drawElement(home.getReplicas()), lastEvent);
+            SimulatedOrganization member = choices.drawElement(federation.getOrganizations());
+            if (!member.equals(home)) {
+                bundles.checkParticipant(member.getId(), choices.drawElement(member.getReplicas()), explanation);
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** Opens cohorts of rounds that share a deadline and compete for the same resources, and pledges into them. */
 final class Workload {
     private static final double STAMPEDE_PROBABILITY = 0.0005;
+    private static final double GATE_PROBABILITY = 0.3;
     private static final Duration FLOOD_INTERVAL = Duration.ofMillis(2);
     private static final int FLOOD_RESOURCE_COUNT = 256;
     private static final int STAMPEDE_BATCH_COUNT = 6;
@@ -108,6 +109,9 @@ final class Workload {
                     generator.drawRound(deadlineMillis, slot, home.getOrganizationId(), organizationIds),
                     openDuration);
         }
+        if (choices.drawChance(GATE_PROBABILITY)) {
+            openGate(deadlineMillis, slot, organizationIds, openDuration);
+        }
         OrganizationClient client = choices.drawElement(clients);
         client.readEffects(true, () -> {});
         if (choices.drawChance(0.3)) {
@@ -121,6 +125,21 @@ final class Workload {
             scheduleNear(
                     openDuration,
                     () -> client.tryPutResourceAsAgent(getResourceName(index), drawResource(client, index)));
+        }
+    }
+
+    /** Opens enough rounds with one home, audience and deadline that their summaries form a shared batch. */
+    private void openGate(long deadlineMillis, int slot, List<String> organizationIds, Duration openDuration) {
+        OrganizationClient home = choices.drawElement(clients);
+        for (int remaining = choices.drawInt(4, 7); remaining > 0; remaining--) {
+            RoundTerms terms = generator.drawRound(deadlineMillis, slot, home.getOrganizationId(), organizationIds);
+            openRound(
+                    home,
+                    terms.toBuilder()
+                            .clearAudience()
+                            .addAllAudience(organizationIds)
+                            .build(),
+                    openDuration);
         }
     }
 

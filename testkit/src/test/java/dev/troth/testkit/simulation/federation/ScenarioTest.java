@@ -22,6 +22,8 @@ class ScenarioTest {
     private static final List<String> REQUIRED_COUNTERS = List.of(
             "fault.power_loss",
             "data_loss",
+            "block.shared_batch",
+            "verified_participant_bundle",
             "slice.forged",
             "completed.rotate_keys",
             "completed.deadlock_probe",
