@@ -7,6 +7,7 @@ import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.ResourceViews;
 import dev.troth.core.view.PledgeView;
 import dev.troth.core.view.ResourceView;
+import dev.troth.core.view.RoundPriority;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.proto.ApiError;
@@ -199,17 +200,16 @@ final class Queries implements StateQueries {
         return page.setNextCursor(position > 0 ? Long.toString(position) : "").build();
     }
 
-    /** The cursor is the deadline and the id of the last round listed, joined by an underscore. */
+    /** The cursor is that of the last round listed. */
     private ListRoundsResponse listUndecidedRounds(String after, int limit) {
         ParticipationHost participations = machine.getActors().participations;
         Set<Participation> rounds = participations.getUndecided();
         if (!after.isEmpty()) {
-            int separator = after.indexOf('_');
-            if (separator < 0 || !Identifiers.isValidId(after.substring(separator + 1))) {
+            RoundPriority last = RoundPriority.parseCursor(after);
+            if (last == null) {
                 throw createCursorException();
             }
-            rounds = participations.getUndecidedAfter(
-                    parseCursor(after.substring(0, separator), Long.MAX_VALUE), after.substring(separator + 1));
+            rounds = participations.getUndecidedAfter(last.deadlineMillis(), last.roundId());
         }
         ListRoundsResponse.Builder page = ListRoundsResponse.newBuilder();
         String cursor = after;
@@ -218,7 +218,7 @@ final class Queries implements StateQueries {
                 return page.setNextCursor(cursor).build();
             }
             page.addRounds(summarize(round));
-            cursor = round.getDeadlineMillis() + "_" + round.getId();
+            cursor = new RoundPriority(round.getDeadlineMillis(), round.getId()).toCursor();
         }
         return page.build();
     }

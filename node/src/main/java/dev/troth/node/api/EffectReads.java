@@ -54,6 +54,12 @@ final class EffectReads {
     /** Each active effect costs a lookup on the fold thread, which may read the disk. */
     private static final int MAX_ACTIVE_PAGE_SIZE = 100;
 
+    /** In reads of the store, about 30 µs each. A page that needs more continues on the history executor. */
+    private static final int MAX_POLL_READ_COUNT = 16;
+
+    /** On the history executor, tokens take turns after this many. */
+    private static final int HISTORY_READS_PER_TURN = 128;
+
     private final Environment environment;
     private final ReplicaService replica;
     private final EffectFeed feed;
@@ -62,6 +68,7 @@ final class EffectReads {
     private final ScopeCache scopes;
     private final AdmissionControl admission;
     private final Executor queryExecutor;
+    private final FairExecutor historyExecutor;
     private final WaitRegistry waiters;
 
     /**
@@ -93,6 +100,7 @@ final class EffectReads {
             Caller caller,
             String resourceId,
             int limit,
+            long windowStartMillis,
             boolean includesWarnings,
             boolean includesLost,
             long deadlineNanos,
@@ -107,6 +115,7 @@ final class EffectReads {
             ScopeCache scopes,
             AdmissionControl admission,
             Executor queryExecutor,
+            FairExecutor historyExecutor,
             WaitRegistry waiters) {
         this.environment = environment;
         this.replica = replica;
@@ -116,6 +125,7 @@ final class EffectReads {
         this.scopes = scopes;
         this.admission = admission;
         this.queryExecutor = queryExecutor;
+        this.historyExecutor = historyExecutor;
         this.waiters = waiters;
     }
 
@@ -161,6 +171,7 @@ final class EffectReads {
                 caller,
                 request.getResource(),
                 limit,
+                request.getWindowStartMillis(),
                 request.hasIncludeWarnings() ? request.getIncludeWarnings() : !request.getActive(),
                 includesLost,
                 environment.getMonotonicNanos() + waitNanos,
@@ -178,10 +189,8 @@ final class EffectReads {
         long nowMillis = new OrganizationTime(replica).getMillis();
         FeedPage page = FeedPage.createForUnendedEffects(
                 Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis, poll.includesLost());
-        return CompletableFuture.supplyAsync(
-                        () -> page.toResponse(fillPage(page, poll, cursor, view).format(replica.getOrganizationId())),
-                        queryExecutor)
-                .thenCompose(unended -> formerReads.filterPage(unended, page.getRemovalsByEffectId()))
+        return readPage(page, poll, cursor, view)
+                .thenCompose(next -> finishPage(page, next))
                 .thenCompose(unended -> replica.read(true, queries -> {
                     ListEffectsResponse.Builder active = unended.toBuilder().clearEffects();
                     for (Effect effect : unended.getEffectsList()) {
@@ -199,17 +208,36 @@ final class EffectReads {
     }
 
     private CompletableFuture<ListEffectsResponse> readOrWait(Poll poll, FeedCursor cursor, FeedView view) {
-        return CompletableFuture.completedFuture(new FeedPage(poll.limit(), poll.includesWarnings()))
-                .thenComposeAsync(
-                        page -> {
-                            FeedCursor next = fillPage(page, poll, cursor, view);
-                            return formerReads
-                                    .filterPage(
-                                            page.toResponse(next.format(replica.getOrganizationId())),
-                                            page.getRemovalsByEffectId())
-                                    .thenCompose(response -> waitIfEmpty(poll, next, view, response));
-                        },
-                        queryExecutor);
+        var page = new FeedPage(poll.limit(), poll.includesWarnings());
+        return readPage(page, poll, cursor, view)
+                .thenCompose(next ->
+                        finishPage(page, next).thenCompose(response -> waitIfEmpty(poll, next, view, response)));
+    }
+
+    /** Fills {@code page}, and returns the next cursor. No scan of the history delays the polls on the query executor. */
+    private CompletableFuture<FeedCursor> readPage(FeedPage page, Poll poll, FeedCursor cursor, FeedView view) {
+        page.skipEndedBy(poll.windowStartMillis());
+        page.allowStoreReads(MAX_POLL_READ_COUNT);
+        return CompletableFuture.supplyAsync(() -> fillPage(page, poll, cursor, view), queryExecutor)
+                .thenCompose(next -> resumePage(page, poll, next, view));
+    }
+
+    private CompletableFuture<FeedCursor> resumePage(FeedPage page, Poll poll, FeedCursor cursor, FeedView view) {
+        if (!page.isPaused()) {
+            return CompletableFuture.completedFuture(cursor);
+        }
+        // Each turn looks up every resource again, so the turn of a larger scope must be longer.
+        Set<String> resourceIds = view.access().getResourceIds();
+        page.allowStoreReads(HISTORY_READS_PER_TURN + (resourceIds == null ? 0L : resourceIds.size()));
+        return CompletableFuture.supplyAsync(
+                        () -> fillPage(page, poll, cursor, view),
+                        task -> historyExecutor.executeTask(poll.caller().getTokenName(), task))
+                .thenCompose(next -> resumePage(page, poll, next, view));
+    }
+
+    private CompletableFuture<ListEffectsResponse> finishPage(FeedPage page, FeedCursor next) {
+        return formerReads.filterPage(
+                page.toResponse(next.format(replica.getOrganizationId())), page.getRemovalsByEffectId());
     }
 
     private CompletableFuture<ListEffectsResponse> waitIfEmpty(

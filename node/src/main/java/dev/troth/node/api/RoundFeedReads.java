@@ -1,5 +1,6 @@
 package dev.troth.node.api;
 
+import dev.troth.core.view.RoundPriority;
 import dev.troth.node.api.feed.RoundCursor;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.node.replica.ReplicaService;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the round feed: the listing with which a new reader starts, cursors, and long polling. */
 final class RoundFeedReads {
-    /** A page may exceed its size by this many rounds. */
-    private static final int MAX_LISTED_ROUNDS_PER_READ = 100;
-
     /** Belongs to the API executor. */
     private static final class WaitState {
         WaitRegistry.@Nullable Waiter waiter;
@@ -40,6 +38,7 @@ final class RoundFeedReads {
     private final ReplicaService replica;
     private final RoundFeed feed;
     private final ArchivedRoundUpdates archive;
+    private final OpenRoundIndex openRounds;
     private final Executor executor;
     private final SerialExecutor apiExecutor;
 
@@ -55,13 +54,14 @@ final class RoundFeedReads {
             ReplicaService replica,
             RoundFeed feed,
             ArchivedRoundUpdates archive,
-            Executor executor,
+            SerialExecutor executor,
             SerialExecutor apiExecutor) {
         this.environment = environment;
         this.replica = replica;
         this.feed = feed;
         this.archive = archive;
         this.executor = executor;
+        openRounds = new OpenRoundIndex(replica, feed, executor);
         this.apiExecutor = apiExecutor;
         waiters = new WaitRegistry(environment, apiExecutor);
         pacer = new PollPacer(environment::getMonotonicNanos, apiExecutor, waiters);
@@ -125,13 +125,13 @@ final class RoundFeedReads {
         String listingCursor = page.getCursor().listingCursor();
         // The listing of a state that is older than the cursor could lack a round that opened before it.
         if (listingCursor != null && !page.isFull() && page.getCursor().position() <= end) {
-            int count = Math.min(page.getMissingCount(), MAX_LISTED_ROUNDS_PER_READ);
-            continueWith(
-                    poll,
-                    replica.read(true, queries -> queries.listRounds(false, listingCursor, count))
-                            .thenAcceptAsync(page::addOpenRounds, executor),
-                    () -> fillPage(poll, page, hasPermit));
-            return;
+            CompletableFuture<Void> load = openRounds.catchUp();
+            if (load != null) {
+                continueWith(poll, load, () -> fillPage(poll, page, hasPermit));
+                return;
+            }
+            page.addOpenRounds(
+                    openRounds.listOpenings(poll.filter().topic(), RoundPriority.parseCursor(listingCursor)));
         }
         while (!page.isFull() && page.getCursor().position() < end) {
             long position = page.getCursor().position();

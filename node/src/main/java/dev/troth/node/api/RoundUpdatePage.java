@@ -1,12 +1,8 @@
 package dev.troth.node.api;
 
-import dev.troth.core.view.RoundUpdates;
 import dev.troth.node.api.feed.RoundCursor;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.proto.ListRoundUpdatesResponse;
-import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.Round;
-import dev.troth.proto.RoundStatus;
 import dev.troth.proto.RoundUpdate;
 
 /** Collects one response of the round feed, and advances its cursor. Not thread-safe. */
@@ -14,7 +10,7 @@ final class RoundUpdatePage {
     /** In updates examined. A page ends here even if it is empty, so that no filter makes a request long. */
     private static final int MAX_WORK = 20_000;
 
-    /** A read of the store or of the state costs about as much as this many updates. */
+    /** A read of the store costs about as much as this many updates. */
     private static final int WORK_PER_READ = 20;
 
     private final ListRoundUpdatesResponse.Builder response = ListRoundUpdatesResponse.newBuilder();
@@ -40,7 +36,7 @@ final class RoundUpdatePage {
         return cursor;
     }
 
-    int getMissingCount() {
+    private int getMissingCount() {
         return limit - response.getUpdatesCount();
     }
 
@@ -52,15 +48,17 @@ final class RoundUpdatePage {
         return getMissingCount() == 0 || byteCount >= ApiLimits.MAX_PAGE_BYTES || work >= MAX_WORK;
     }
 
-    /** Requires that {@code listing} continues the cursor's, with at most {@link #getMissingCount} rounds. */
-    void addOpenRounds(ListRoundsResponse listing) {
-        work += WORK_PER_READ;
-        for (Round round : listing.getRoundsList()) {
-            if (round.getStatus() == RoundStatus.ROUND_STATUS_OPEN) {
-                offerUpdate(RoundUpdates.createOpening(round.getId(), round.getTerms()));
+    /** Requires that {@code openings} continues the cursor's listing to its end, and that the page is not full. */
+    void addOpenRounds(Iterable<RoundUpdate> openings) {
+        for (RoundUpdate opening : openings) {
+            offerUpdate(opening);
+            if (isFull()) {
+                cursor = new RoundCursor(
+                        cursor.position(), OpenRoundIndex.getPriority(opening).toCursor());
+                return;
             }
         }
-        cursor = new RoundCursor(cursor.position(), listing.getNextCursor().isEmpty() ? null : listing.getNextCursor());
+        cursor = new RoundCursor(cursor.position(), null);
     }
 
     /** Requires that {@code range} starts at the cursor, and that the page is not full. */

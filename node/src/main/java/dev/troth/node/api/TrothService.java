@@ -136,7 +136,11 @@ public final class TrothService {
                 replica.getConfig().adminToken());
         replica.setTokenFinder(secretHash -> Optional.ofNullable(tokens.find(secretHash)));
         recoveryFence = new RecoveryFence(replica.getStateReader());
-        EffectFeed feed = new EffectFeed(replica.getStateReader());
+        var historyExecutor = new FairExecutor(environment.createExecutor("api-history"));
+        // No token has an empty name.
+        EffectFeed feed = new EffectFeed(
+                replica.getStateReader(), task -> historyExecutor.executeTask("", task), replica::isCopyingHistory);
+        feed.startIndexing(time.getBlockMillis());
         formerAgents = new FormerAgents(replica.getStateReader(), feed);
         AgentGrants grants = new AgentGrants(
                 replica.getStateReader(),
@@ -160,7 +164,7 @@ public final class TrothService {
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters, heap);
 
         SerialExecutor bulkExecutor = environment.createExecutor("api-bulk");
-        Executor smallViewExecutor = environment.createExecutor("api-rounds");
+        SerialExecutor smallViewExecutor = environment.createExecutor("api-rounds");
         decoder = new PledgeDecoder(bulkExecutor);
         var formerReads = new FormerAgentReads(replica, formerAgents, queryExecutor);
         stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts, formerReads);
@@ -175,6 +179,7 @@ public final class TrothService {
                 scopes,
                 memory.getPollPool(),
                 queryExecutor,
+                historyExecutor,
                 new WaitRegistry(environment, executor));
         if (!grants.isRestored()) {
             new ArchivedGrants(

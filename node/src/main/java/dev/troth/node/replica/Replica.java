@@ -312,6 +312,11 @@ public final class Replica implements ReplicaService {
         return archive.getOffloadedSegmentCount();
     }
 
+    /** Returns whether a read of the store's history can block on another replica. */
+    public boolean isCopyingHistory() {
+        return stateTransfer.isCopyingHistory();
+    }
+
     public StateReader getStateReader() {
         return store;
     }

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Which rows a replica downloads before it executes blocks, and which are <em>deferred</em> until afterwards. */
 final class TransferRanges {
-    /** This prefix and the next belong to {@link ReadThroughStore} and {@link UndoLog}, and are never transferred. */
+    /** This prefix and the next belong to {@link ReadThroughStore}, {@link UndoLog} and the effect feed's {@code WindowIndex}, and are never transferred. */
     static final byte FIRST_LOCAL_PREFIX = 0x7E;
 
     static final byte PROJECTION_SUM_PREFIX = 0x7D;

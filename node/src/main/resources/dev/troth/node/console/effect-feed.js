@@ -16,11 +16,13 @@ const DESCRIPTION_BY_REASON = {
   TARGET_LOST: { tone: 'warning', label: 'Issued; round below target' },
 };
 
-/** Reads the feed once from its start, and then from its cursor. */
+/** Reads the feed once from its start, without the entries that have ended, and then from its cursor. */
 export class EffectFeed {
   #session;
   #resourceId;
   #cursor = '';
+  /** The cursor has skipped the entries that had ended by this time. */
+  #skippedUntilMillis = 0;
   /** By round id, a map from effect id to `{id, roundId, resource, kw, window, isLate, reasons}`. */
   #effectsByRoundId = new Map();
   #checkedRoundIds = new Set();
@@ -34,15 +36,20 @@ export class EffectFeed {
     this.#resourceId = resourceId;
   }
 
-  /** Reads to the end of the feed. Applying a page twice changes nothing, so reads may overlap. */
-  async readNewEntries() {
+  /**
+   * Reads to the end of the feed. Applying a page twice changes nothing, so reads may overlap. `hasLostEffect` then covers
+   * at least the rounds whose window ends after `sinceMillis`.
+   */
+  async readNewEntries(sinceMillis = Infinity) {
     // An idle organization's block time, by which it lists commitments, can be earlier than its clock.
-    const blockTimeMillis = Date.parse(this.#session.status.block_time);
+    const blockTimeMillis = Date.parse(this.#session.status.block_time) || 0;
     const hasEnded = (entry) => Date.parse(entry.window.end) <= blockTimeMillis;
+    const windowStartMillis = Math.min(sinceMillis, blockTimeMillis);
+    let cursor = sinceMillis < this.#skippedUntilMillis ? '' : this.#cursor;
+    const skippedUntilMillis = Math.max(windowStartMillis, cursor ? this.#skippedUntilMillis : 0);
     let page;
     do {
-      const query = new URLSearchParams({ resource: this.#resourceId, limit: PAGE_SIZE, after: this.#cursor });
-      page = await this.#session.sendRequest(`/v1/effects?${query}&include_warnings=true`);
+      page = await this.#readPage(cursor, windowStartMillis);
       for (const effect of page.effects.filter((each) => !hasEnded(each))) {
         this.#getEffect(effect.id, effect).isLate = effect.late;
       }
@@ -55,11 +62,26 @@ export class EffectFeed {
       for (const warning of (page.warnings ?? []).filter((each) => !hasEnded(each))) {
         this.#warningsByEffectId.set(warning.effect_id, warning);
       }
-      this.#cursor = page.next_cursor;
+      this.#cursor = cursor = page.next_cursor;
+      this.#skippedUntilMillis = skippedUntilMillis;
     } while (page.has_more);
   }
 
-  /** Returns whether an effect of the round is declined, has expired or has lost its condition, even after its window. */
+  async #readPage(cursor, windowStartMillis) {
+    const query = new URLSearchParams({ resource: this.#resourceId, limit: PAGE_SIZE, after: cursor });
+    const path = `/v1/effects?${query}&include_warnings=true`;
+    try {
+      return await this.#session.sendRequest(`${path}&window_start=${new Date(windowStartMillis).toISOString()}`);
+    } catch (error) {
+      // During an upgrade, a load balancer can pass the request to a replica of release 0.5.0.
+      if (error.code !== 'INVALID_ARGUMENT' || !error.message.includes('window_start')) {
+        throw error;
+      }
+      return this.#session.sendRequest(path);
+    }
+  }
+
+  /** Returns whether an effect of the round is declined, has expired or has lost its condition. */
   hasLostEffect(roundId) {
     return this.#reducedRoundIds.has(roundId);
   }

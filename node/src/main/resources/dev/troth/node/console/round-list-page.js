@@ -68,8 +68,9 @@ export class RoundListPage {
 
   /** A home without a link has not subtracted this organization's losses, so they are read from its feed. */
   async #markOwnLosses(rounds) {
-    if (rounds.some((round) => round.status === 'FINALIZED' && !isCurrent(this.#session, round))) {
-      await this.#feed.readNewEntries();
+    const staleRounds = rounds.filter((round) => round.status === 'FINALIZED' && !isCurrent(this.#session, round));
+    if (staleRounds.length > 0) {
+      await this.#feed.readNewEntries(Math.min(...staleRounds.map((round) => Date.parse(round.window.end))) - 1);
     }
     rounds.forEach((round) => (round.hasOwnLoss = this.#feed.hasLostEffect(round.id) || hasOwnAbandonedPledge(round)));
   }

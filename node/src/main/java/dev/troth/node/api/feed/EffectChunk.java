@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Consecutive entries, serialized as {@code StoredEffects}. The same bytes serve in memory and as a row's value. */
 final class EffectChunk {
@@ -59,6 +60,10 @@ final class EffectChunk {
             }
         }
         return entries;
+    }
+
+    LongStream streamWindowEnds() {
+        return decodeEntries().stream().mapToLong(FeedEntry::getWindowEndMillis);
     }
 
     private List<StoredEffect> parseEffects() {

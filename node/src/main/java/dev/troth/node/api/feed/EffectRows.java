@@ -68,9 +68,14 @@ final class EffectRows {
 
     /** Returns the chunk that holds the stored entry {@code sequence}. */
     EffectChunk readChunk(long sequence) {
-        EncodedRow row = store.scan(getChunkKey(sequence), getChunkKey(Long.MAX_VALUE), 1)
-                .getFirst();
-        return new EffectChunk(getLastSequence(row), requireNonNull(row.value()));
+        return readChunks(sequence, Long.MAX_VALUE, 1).getFirst();
+    }
+
+    /** Returns the first {@code limit} chunks whose last entry is in [{@code start}, {@code end}). */
+    List<EffectChunk> readChunks(long start, long end, int limit) {
+        return store.scan(getChunkKey(start), getChunkKey(end), limit).stream()
+                .map(row -> new EffectChunk(getLastSequence(row), requireNonNull(row.value())))
+                .toList();
     }
 
     /**

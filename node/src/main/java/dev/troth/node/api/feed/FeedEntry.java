@@ -8,10 +8,17 @@ import dev.troth.proto.EffectWarning;
 sealed interface FeedEntry {
     String getResourceId();
 
+    long getWindowEndMillis();
+
     record OfEffect(IssuedEffect effect) implements FeedEntry {
         @Override
         public String getResourceId() {
             return effect.resourceId();
+        }
+
+        @Override
+        public long getWindowEndMillis() {
+            return effect.window().getEndMillis();
         }
     }
 
@@ -20,12 +27,22 @@ sealed interface FeedEntry {
         public String getResourceId() {
             return notice.getResource();
         }
+
+        @Override
+        public long getWindowEndMillis() {
+            return notice.getWindow().getEndMillis();
+        }
     }
 
     record OfWarning(EffectWarning warning) implements FeedEntry {
         @Override
         public String getResourceId() {
             return warning.getResource();
+        }
+
+        @Override
+        public long getWindowEndMillis() {
+            return warning.getWindow().getEndMillis();
         }
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedPage {
     static final int MAX_NOTICE_COUNT = 10_000;
     static final int MAX_WARNING_COUNT = 10_000;
-    /** Bounds the time of one request for active effects. */
+    /** Bounds the time of one request that skips ended entries. */
     private static final int MAX_SKIPPED_COUNT = 10_000;
     /** Each effect of a former resource costs a lookup on the fold thread. */
     private static final int MAX_FORMER_EFFECT_COUNT = 100;
@@ -26,10 +26,12 @@ public final class FeedPage {
     private final ListEffectsResponse.Builder response = ListEffectsResponse.newBuilder();
     private final int effectLimit;
     private final boolean includesWarnings;
-    private long minEndMillis;
+    private long windowStartMillis;
+    private boolean hasEffectsOnly;
     private boolean includesWithheld;
     private int skippedCount;
     private int byteCount;
+    private long remainingStoreReadCount = Long.MAX_VALUE;
     private Map<String, StoredFormerAgent> removalsByResourceId = Map.of();
 
     /** Only effects count toward {@code effectLimit}: a client may take a page with fewer effects for the last. */
@@ -45,9 +47,42 @@ public final class FeedPage {
      */
     public static FeedPage createForUnendedEffects(int effectLimit, long nowMillis, boolean includesWithheld) {
         FeedPage page = new FeedPage(effectLimit, /* includesWarnings= */ false);
-        page.minEndMillis = nowMillis + 1;
+        page.skipEndedBy(nowMillis);
+        page.hasEffectsOnly = true;
         page.includesWithheld = includesWithheld;
         return page;
+    }
+
+    /** Also skips each entry whose window ends at or before {@code timeMillis}. */
+    public void skipEndedBy(long timeMillis) {
+        windowStartMillis = Math.max(windowStartMillis, timeMillis);
+    }
+
+    /** Returns 0 unless the page skips ended entries. */
+    long getWindowStartMillis() {
+        return windowStartMillis;
+    }
+
+    /** Pauses the page after {@code count} further reads of the store. Another call resumes it. */
+    public void allowStoreReads(long count) {
+        remainingStoreReadCount = count;
+    }
+
+    /** Returns whether the page needs {@link #allowStoreReads} before it takes further entries. */
+    public boolean isPaused() {
+        return remainingStoreReadCount <= 0 && !isFull();
+    }
+
+    long getRemainingStoreReadCount() {
+        return remainingStoreReadCount;
+    }
+
+    void chargeStoreReads(long count) {
+        remainingStoreReadCount -= count;
+    }
+
+    boolean acceptsEntries() {
+        return remainingStoreReadCount > 0 && !isFull();
     }
 
     /** Skips each effect that was issued after the reader's removal from its resource. */
@@ -86,13 +121,12 @@ public final class FeedPage {
                 && entry instanceof FeedEntry.OfNotice(EffectNotice notice)
                 && notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST
                 && !notice.getIssued()
-                && notice.getWindow().getEndMillis() >= minEndMillis) {
+                && entry.getWindowEndMillis() > windowStartMillis) {
             response.addEffectsBuilder().setId(notice.getEffectId()).setWindow(notice.getWindow());
             return;
         }
-        if (minEndMillis > 0
-                && !(entry instanceof FeedEntry.OfEffect(IssuedEffect issued)
-                        && issued.window().getEndMillis() >= minEndMillis)) {
+        if ((windowStartMillis > 0 && entry.getWindowEndMillis() <= windowStartMillis)
+                || (hasEffectsOnly && !(entry instanceof FeedEntry.OfEffect))) {
             skippedCount++;
             return;
         }

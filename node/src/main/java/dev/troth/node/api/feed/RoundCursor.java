@@ -1,5 +1,6 @@
 package dev.troth.node.api.feed;
 
+import dev.troth.core.view.RoundPriority;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,11 @@ public record RoundCursor(long position, @Nullable String listingCursor) {
             return null;
         }
         long height = Long.parseLong(fields.group(1));
-        return height == 0
+        String listingCursor = fields.group(3);
+        boolean isValid =
+                listingCursor == null || listingCursor.isEmpty() || RoundPriority.parseCursor(listingCursor) != null;
+        return height == 0 || !isValid
                 ? null
-                : new RoundCursor(getPosition(height, Integer.parseInt(fields.group(2))), fields.group(3));
+                : new RoundCursor(getPosition(height, Integer.parseInt(fields.group(2))), listingCursor);
     }
 }

@@ -9,6 +9,7 @@ import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.ProveMembershipRequest;
@@ -172,6 +173,9 @@ final class GrpcRoutes {
     }
 
     private static ByteBuffer encodeMessage(Message message) {
-        return ByteBuffer.wrap(message.toByteArray());
+        return ByteBuffer.wrap(
+                message instanceof ListRoundUpdatesResponse page
+                        ? RoundPageEncoder.encodeProtobuf(page)
+                        : message.toByteArray());
     }
 }

@@ -11,6 +11,7 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
+import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.ProveMembershipRequest;
@@ -309,6 +310,9 @@ final class HttpCall {
     }
 
     static Buffer toJson(Message message) {
+        if (message instanceof ListRoundUpdatesResponse page) {
+            return RoundPageEncoder.encodeJson(page);
+        }
         byte[] json = Json.printUtf8(message);
         // Appending to a full buffer would grow it by more than the response is charged for.
         return Buffer.buffer(json.length + 1).appendBytes(json).appendByte((byte) '\n');

@@ -10,6 +10,7 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
@@ -17,17 +18,60 @@ import dev.troth.proto.NoticeReason;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
+import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An agent that follows its cursor receives every effect and notice of the resources that list it. */
 class AgentFeedTest extends AgentScenario {
     private static final Duration LONG_WAIT = Duration.ofSeconds(60);
+
+    @Test
+    void readsALongStoredHistoryInTurnsOrSkipsWhatHasEnded() {
+        setAgents("battery", FIRST);
+        List<String> endedIds = new ArrayList<>();
+        for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
+            Duration length = Duration.ofSeconds(5 + roundIndex);
+            // The window ends before the next round's starts, because each round takes most of the capacity.
+            String roundId = call(home.findLeader(), openRound("ended-" + roundIndex, 1, Duration.ofSeconds(5), length))
+                    .getId();
+            List<SubmitPledgeRequest> requests = IntStream.range(0, 800)
+                    .mapToObj(index -> SubmitPledgeRequest.newBuilder()
+                            .setRoundId(roundId)
+                            .setName(length.toSeconds() + "-" + index)
+                            .setTerms(createTerms("battery", 1))
+                            .build())
+                    .toList();
+            requests.stream()
+                    .map(request -> send(getReplica(0), service -> service.submitPledge(ADMIN, request)))
+                    .toList()
+                    .forEach(pledge -> endedIds.add(await(pledge).getId()));
+            simulation.runFor(Duration.ofSeconds(45));
+        }
+        commitPledges("battery", "coming");
+        checkpointAndRestart();
+        long nowMillis = simulation.getWallMillis();
+        var request = ListEffectsRequest.newBuilder().setLimit(10_000);
+
+        ListEffectsResponse whole = call(getReplica(1), service -> service.listEffects(FIRST, request.build()));
+        request.setWindowStartMillis(nowMillis);
+        ListEffectsResponse unended = call(getReplica(2), service -> service.listEffects(FIRST, request.build()));
+
+        endedIds.add("org-2:coming");
+        assertThat(whole.getEffectsList()).extracting(Effect::getId).containsExactlyInAnyOrderElementsOf(endedIds);
+        assertThat(unended.getEffectsList()).extracting(Effect::getId).containsExactly("org-2:coming");
+        assertThat(unended.getWarningsList())
+                .extracting(EffectWarning::getEffectId)
+                .containsOnly("org-2:coming");
+        assertThat(List.of(whole.getHasMore(), unended.getHasMore())).containsOnly(false);
+        assertThat(unended.getNextCursor()).isEqualTo(whole.getNextCursor());
+    }
 
     @Test
     void agentThatIsListedAgainReceivesTheEffectThatItsCursorPassed() {

@@ -49,6 +49,26 @@ class RoundFeedScenarioTest extends AgentScenario {
     }
 
     @Test
+    void laterNewReadersGetExactlyTheRoundsThatAreOpenThen() {
+        open(home, "ending", "shed", 1, Duration.ofSeconds(5));
+        open(home, "long", "reserve", 2, Duration.ofSeconds(1_000));
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(describe(readAll(createRequest("").setLimit(1)))).containsExactly("ending OPEN", "long OPEN");
+
+        // The second delay exceeds the time for which an unused index stays in memory.
+        for (int delaySeconds : List.of(10, 70)) {
+            String name = "own-" + delaySeconds;
+            open(participant, name, "reserve", 1, Duration.ofSeconds(delaySeconds + 5));
+            simulation.runFor(Duration.ofSeconds(delaySeconds));
+            assertThat(describe(readAll(createRequest("").setLimit(1)))).containsExactly(name + " OPEN", "long OPEN");
+            assertThat(describe(readAll(createRequest("").setHome("org-1").setProduct("reserve"))))
+                    .containsExactly("long OPEN");
+            assertThat(describe(readAll(createRequest("").setHome("org-2")))).containsExactly(name + " OPEN");
+            assertThat(readAll(createRequest("").setProduct("shed"))).isEmpty();
+        }
+    }
+
+    @Test
     void replicaWithoutAnIndexGivesTheSamePagesAndCursors() {
         Duration lifetime = Duration.ofSeconds(5);
         IntStream.range(0, 150)
