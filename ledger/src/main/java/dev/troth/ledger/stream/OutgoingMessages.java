@@ -13,6 +13,8 @@ import java.util.List;
 public record OutgoingMessages(
         String receiver, long firstSequence, List<Batch> batches, long acknowledgedCount, boolean urgent) {
     /**
+     * Consecutive messages of the stream.
+     *
      * @param messages serialized {@code StreamMessage}s; never empty
      * @param isShared true if the block sends this instance of {@code messages} to several receivers. It is then hashed
      *     and stored once, and each of them learns the salts of all its messages.
