@@ -15,21 +15,21 @@ final class AbandonmentModel {
     private record ReceivedReport(String senderId, long height, LossReport report) {}
 
     /** The members that have asked for the outcome. */
-    final List<String> requesterIds = new ArrayList<>(0);
+    List<String> requesterIds = List.of();
 
     long lastRequestOrOutcomeMillis;
 
     @Nullable
     OutcomeSummary learnedOutcome;
 
-    private final List<ReceivedReport> reports = new ArrayList<>(0);
+    private List<ReceivedReport> reports = List.of();
 
     /** Requires that {@code round} has applied {@code event}. */
     void applyEvent(Participation round, ParticipationEvent event, BlockContext block, Violations violations) {
         switch (event.getKindCase()) {
             case OUTCOME_APPLIED -> lastRequestOrOutcomeMillis = block.getTimeMillis();
             case OUTCOME_REQUESTED_BY -> {
-                requesterIds.add(event.getOutcomeRequestedBy());
+                requesterIds = Compaction.append(requesterIds, event.getOutcomeRequestedBy());
                 lastRequestOrOutcomeMillis = block.getTimeMillis();
             }
             case OUTCOME_LEARNED -> {
@@ -64,7 +64,7 @@ final class AbandonmentModel {
                     && message.body().hasLossReport()
                     && Identifiers.join(report.getHomeId(), message.body().getRoundName())
                             .equals(roundId)) {
-                reports.add(new ReceivedReport(message.peerId(), block.getHeight(), report));
+                reports = Compaction.append(reports, new ReceivedReport(message.peerId(), block.getHeight(), report));
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
  *
  * @param violationCounts has an entry for each failed check
  * @param violations up to ten examples of each failed check
+ * @param maxRetainedPledgeCount the most pledges that were in memory at once
  */
 public record CheckReport(
         Map<Check, Long> violationCounts,
@@ -17,7 +18,8 @@ public record CheckReport(
         long pledgeCount,
         long finalizedRoundCount,
         long abortedRoundCount,
-        long receiptCount) {
+        long receiptCount,
+        long maxRetainedPledgeCount) {
     public boolean isCorrect() {
         return violationCounts.isEmpty();
     }

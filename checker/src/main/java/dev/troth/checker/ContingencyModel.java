@@ -114,8 +114,8 @@ final class ContingencyModel {
     /** Returns whether a call under {@code max_kw}, and so the notice, can be waiting for the answer to a probe. */
     boolean awaitsStandbyOwner(HomeModel home) {
         return awaitsOverdueOwner(home)
-                || ((terms.getMaxKw() != 0 || hasConditionalStandby())
-                        && terms.getStandbyKw() != 0
+                || (terms.getStandbyKw() != 0
+                        && (terms.getMaxKw() != 0 || hasConditionalStandby())
                         && round.pledges.stream()
                                 .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
                         && canCall(home.timeMillis)

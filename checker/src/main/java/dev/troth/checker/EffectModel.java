@@ -46,7 +46,7 @@ final class EffectModel {
     void applyResolved(LocalPledge pledge, BlockContext block) {
         Participation round = participations.get(pledge.roundId);
         if (round != null && pledge.isCommitted()) {
-            round.committed.add(pledge);
+            round.committed = Compaction.append(round.committed, pledge);
             if (pledge.deferred && !round.abandonedBy.isEmpty()) {
                 round.updateWarningReasons(block);
             }
@@ -167,7 +167,7 @@ final class EffectModel {
     }
 
     private void applyNotice(Participation round, Notice notice, long height) {
-        round.remainingAmountsKw.add(notice.getRemainingKw());
+        round.remainingAmountsKw = Compaction.append(round.remainingAmountsKw, notice.getRemainingKw());
         changedRounds.add(round);
         Set<Integer> lostNumbers = new HashSet<>(notice.getLostNumbersList());
         for (LocalPledge pledge : round.committed) {

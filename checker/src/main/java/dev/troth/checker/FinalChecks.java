@@ -22,6 +22,7 @@ final class FinalChecks {
     private long finalizedRoundCount;
     private long abortedRoundCount;
     private long receiptCount;
+    private long maxRetainedPledgeCount;
 
     FinalChecks(
             Federation federation,
@@ -55,6 +56,11 @@ final class FinalChecks {
         finalizedRoundCount += countRounds(model, RoundStatus.ROUND_STATUS_FINALIZED);
         abortedRoundCount += countRounds(model, RoundStatus.ROUND_STATUS_ABORTED);
         receiptCount += receipts.getCheckedCount();
+        maxRetainedPledgeCount = Math.max(
+                maxRetainedPledgeCount,
+                model.organizations().values().stream()
+                        .mapToLong(organization -> organization.escrow.pledgesByName.size())
+                        .sum());
     }
 
     CheckReport createReport(long blockCount) {
@@ -65,7 +71,8 @@ final class FinalChecks {
                 pledgeCount,
                 finalizedRoundCount,
                 abortedRoundCount,
-                receiptCount);
+                receiptCount,
+                maxRetainedPledgeCount);
     }
 
     private static long countRounds(FederationModel model, RoundStatus status) {

@@ -135,8 +135,7 @@ final class LocalPledge {
                 warningChanges.isEmpty()
                         ? new FeedWarning(WarningReason.WARNING_REASON_CLEARED, 0)
                         : warningChanges.getLast().warning())) {
-            warningChanges = new ArrayList<>(warningChanges);
-            warningChanges.add(new WarningChange(warning, height));
+            warningChanges = Compaction.append(warningChanges, new WarningChange(Compaction.intern(warning), height));
         }
     }
 

@@ -184,7 +184,7 @@ final class MessageChecker {
                         roundId,
                         "an Offer",
                         body.getTermsHash(),
-                        participation == null ? ByteString.EMPTY : participation.termsHash);
+                        participation == null ? ByteString.EMPTY : participation.getTermsHash());
             }
             case PREPARE -> {
                 RoundModel round = organization.homeRounds.get(roundId);

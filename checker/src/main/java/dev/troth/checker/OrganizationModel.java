@@ -140,9 +140,10 @@ final class OrganizationModel {
     }
 
     private void checkEventSequence(Event event) {
+        String actorId = event.getSequence() == 1 ? Compaction.intern(event.getActorId()) : event.getActorId();
         Long previous = eventCountsByActor
                 .computeIfAbsent(event.getKindCase(), _ -> new HashMap<>())
-                .put(event.getActorId(), event.getSequence());
+                .put(actorId, event.getSequence());
         long expected = previous == null ? 1 : previous + 1;
         if (event.getSequence() != expected) {
             violations.add(
@@ -211,7 +212,7 @@ final class OrganizationModel {
             RulesVersion version = RulesVersion.decode(event.getRulesVersion());
             checkVersion(roundId, version, block);
             if (participations.putIfAbsent(
-                            roundId, new Participation(roundId, event.getAnnounced(), version, block.getTimeMillis()))
+                            Compaction.intern(roundId), new Participation(roundId, event.getAnnounced(), version, block.getTimeMillis()))
                     != null) {
                 violations.add(EXACTLY_ONCE, "%s applied the announcement of %s twice", id, roundId);
             }
@@ -221,17 +222,13 @@ final class OrganizationModel {
             if (participation.outcome != null) {
                 violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
             }
-            participation.outcome = event.getOutcomeApplied();
+            participation.outcome = Compaction.intern(event.getOutcomeApplied());
             homes.addRound(participation);
             if (participation.isAbandoned()) {
                 retirements.checkAbandonment(roundId);
             }
         } else if (event.hasAbandonedBy()) {
-            participation.abandonedBy.add(event.getAbandonedBy());
-            if (block.getVersion().includesVersion5() && participation.version.includesVersion2()) {
-                participation.abandonmentHeights.put(event.getAbandonedBy(), block.getHeight());
-            }
-            participation.updateWarningReasons(block);
+            participation.applyAbandonment(event.getAbandonedBy(), block);
         } else if (event.hasStandDownReceived()) {
             StandDown order = event.getStandDownReceived();
             participation.standDown = order;

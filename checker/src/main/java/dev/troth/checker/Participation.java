@@ -24,36 +24,34 @@ final class Participation implements ReachabilityScan.Round {
     final RoundTerms terms;
     final RulesVersion version;
 
-    /** Empty in version 1. */
-    final ByteString termsHash;
-
     /** The organization's committed pledges. */
-    final List<LocalPledge> committed = new ArrayList<>(0);
+    List<LocalPledge> committed = List.of();
 
     /** The {@code remaining_kw} of each Notice, in order. */
-    final List<Long> remainingAmountsKw = new ArrayList<>(0);
+    List<Long> remainingAmountsKw = List.of();
 
     /** That of the last Notice in the order of the events. {@link #remainingAmountsKw} grows only at a block's end. */
     long loggedRemainingKw = Long.MAX_VALUE;
 
-    final List<Warning> warnings = new ArrayList<>(0);
+    List<Warning> warnings = List.of();
     boolean homeUnreachable;
-    final SortedSet<String> abandonedBy = new TreeSet<>();
+    List<String> abandonedBy = List.of();
 
     /** For each of {@link #abandonedBy} whose message a block of version 5 or later delivered: that block's height. */
-    final Map<String, Long> abandonmentHeights = new HashMap<>();
+    Map<String, Long> abandonmentHeights = Map.of();
 
     final AbandonmentModel abandonment = new AbandonmentModel();
 
     final long announcedMillis;
 
     /** The {@code assured_kw} and the unconfirmed organizations that each change of the feed's warnings must have. */
-    final List<Warning> feedTotals = new ArrayList<>(0);
+    List<Warning> feedTotals = List.of();
 
     /** The kW of the round that have a condition, and this organization's cancelled kW that have none. */
     long uncertainKw;
 
-    private final Map<Integer, Status> statuses = new HashMap<>();
+    private Map<Integer, Status> statuses = Map.of();
+
     /** The block time from which the round has stood down here. */
     long standDownMillis = Long.MAX_VALUE;
 
@@ -66,14 +64,31 @@ final class Participation implements ReachabilityScan.Round {
     @Nullable
     OutcomeSummary outcome;
 
+    private @Nullable ByteString termsHash;
     private boolean isFinal;
 
     Participation(String roundId, RoundTerms terms, RulesVersion version, long announcedMillis) {
         this.announcedMillis = announcedMillis;
-        this.roundId = roundId;
-        this.terms = terms;
-        this.version = version;
-        this.termsHash = version.includesVersion2() ? RoundHashes.hashTerms(roundId, terms) : ByteString.EMPTY;
+        this.roundId = Compaction.intern(roundId);
+        this.terms = Compaction.intern(terms);
+        this.version = Compaction.intern(version);
+    }
+
+    /** Empty in version 1. */
+    ByteString getTermsHash() {
+        if (termsHash == null) {
+            termsHash = version.includesVersion2() ? Compaction.intern(RoundHashes.hashTerms(roundId, terms)) : ByteString.EMPTY;
+        }
+        return termsHash;
+    }
+
+    void applyAbandonment(String memberId, BlockContext block) {
+        abandonedBy = Compaction.append(abandonedBy, memberId);
+        if (block.getVersion().includesVersion5() && version.includesVersion2()) {
+            abandonmentHeights = new HashMap<>(abandonmentHeights);
+            abandonmentHeights.put(memberId, block.getHeight());
+        }
+        updateWarningReasons(block);
     }
 
     @Override
@@ -101,7 +116,8 @@ final class Participation implements ReachabilityScan.Round {
     }
 
     void applyWarning(Warning warning, BlockContext block) {
-        warnings.add(warning);
+        warnings = Compaction.append(warnings, warning);
+        statuses = statuses.isEmpty() ? new HashMap<>(2) : statuses;
         Status.applyWarning(warning, statuses);
         updateWarningReasons(block);
     }
@@ -145,7 +161,7 @@ final class Participation implements ReachabilityScan.Round {
             long remainingKw = loggedRemainingKw == Long.MAX_VALUE && outcome != null
                     ? outcome.getCommittedKw()
                     : loggedRemainingKw;
-            feedTotals.add(Warning.newBuilder()
+            feedTotals = Compaction.append(feedTotals, Warning.newBuilder()
                     .setAssuredKw(Math.min(assuredKw, remainingKw))
                     .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
                     .build());

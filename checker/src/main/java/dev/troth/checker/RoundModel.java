@@ -269,7 +269,7 @@ final class RoundModel implements ReachabilityScan.Round {
 
     /** Call it after each block in which the round logged an event. */
     void endBlock() {
-        if (settlement != null && !contingencies.awaitsStandbyOwner(home)) {
+        if (settlement != null && settlement.isNoticeDue() && !contingencies.awaitsStandbyOwner(home)) {
             settlement.checkNoticeIsSent("ended a block");
         }
         releaseSolver();

@@ -22,6 +22,7 @@ public final class EvidenceCheck {
                 .put("checked_pledges", check.pledgeCount())
                 .put("checked_blocks", check.blockCount())
                 .put("checked_receipts", check.receiptCount())
+                .put("max_retained_pledges", check.maxRetainedPledgeCount())
                 .put("replayed", replay)
                 .put("check_s", Math.round((System.nanoTime() - startNanos) / 1e8) / 10.0)
                 .put("correct", check.isCorrect())
