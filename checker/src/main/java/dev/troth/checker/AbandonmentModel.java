@@ -4,7 +4,6 @@ import dev.troth.proto.LossReport;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.protocol.Identifiers;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

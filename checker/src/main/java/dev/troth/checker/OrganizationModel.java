@@ -212,7 +212,8 @@ final class OrganizationModel {
             RulesVersion version = RulesVersion.decode(event.getRulesVersion());
             checkVersion(roundId, version, block);
             if (participations.putIfAbsent(
-                            Compaction.intern(roundId), new Participation(roundId, event.getAnnounced(), version, block.getTimeMillis()))
+                            Compaction.intern(roundId),
+                            new Participation(roundId, event.getAnnounced(), version, block.getTimeMillis()))
                     != null) {
                 violations.add(EXACTLY_ONCE, "%s applied the announcement of %s twice", id, roundId);
             }

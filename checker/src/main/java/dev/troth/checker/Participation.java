@@ -10,12 +10,9 @@ import dev.troth.proto.StandDown;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
 import dev.troth.proto.Window;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one organization's log shows of a round in whose audience it is. */
@@ -77,7 +74,9 @@ final class Participation implements ReachabilityScan.Round {
     /** Empty in version 1. */
     ByteString getTermsHash() {
         if (termsHash == null) {
-            termsHash = version.includesVersion2() ? Compaction.intern(RoundHashes.hashTerms(roundId, terms)) : ByteString.EMPTY;
+            termsHash = version.includesVersion2()
+                    ? Compaction.intern(RoundHashes.hashTerms(roundId, terms))
+                    : ByteString.EMPTY;
         }
         return termsHash;
     }
@@ -161,10 +160,12 @@ final class Participation implements ReachabilityScan.Round {
             long remainingKw = loggedRemainingKw == Long.MAX_VALUE && outcome != null
                     ? outcome.getCommittedKw()
                     : loggedRemainingKw;
-            feedTotals = Compaction.append(feedTotals, Warning.newBuilder()
-                    .setAssuredKw(Math.min(assuredKw, remainingKw))
-                    .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
-                    .build());
+            feedTotals = Compaction.append(
+                    feedTotals,
+                    Warning.newBuilder()
+                            .setAssuredKw(Math.min(assuredKw, remainingKw))
+                            .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
+                            .build());
         }
     }
 

@@ -23,6 +23,7 @@ import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.Event;
 import dev.troth.proto.EventRun;
 import dev.troth.proto.EventRuns;
+import dev.troth.proto.Federation;
 import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.OpenRoundRequest;
@@ -127,6 +128,35 @@ final class RecordedRun {
         pledge("east:next", "east:rest", createPledge("east:held", 40));
         federation.advanceTo(deadlineMillis + 30_000);
         copyLogs();
+    }
+
+    /**
+     * Adds the rounds {@code home:series0} to {@code home:series9}, one after another. Each commits 10 of the 100 kW of
+     * {@code east:series}. East declines the first effect, and in the end lowers the capacity to 90 kW.
+     */
+    void recordSeries() {
+        putResource("east:series", createResource(100));
+        for (int index = 0; index < 10; index++) {
+            long deadlineMillis = federation.getTimeMillis() + 1_000;
+            openRound("series" + index, createRound(10, deadlineMillis));
+            pledge("home:series" + index, "east:series" + index, createPledge("east:series", 10));
+            federation.advanceTo(deadlineMillis + 1_000);
+            respondToEffect(
+                    "east:series" + index,
+                    index == 0 ? EffectResponse.EFFECT_RESPONSE_DECLINED : EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+            federation.advanceTo(deadlineMillis + 2_000);
+        }
+        putResource("east:series", createResource(90));
+        federation.advanceTo(federation.getTimeMillis() + 20_000);
+        copyLogs();
+    }
+
+    Federation getFederation() {
+        return federation.getFederation();
+    }
+
+    long getTimeMillis() {
+        return federation.getTimeMillis();
     }
 
     private void copyLogs() {
