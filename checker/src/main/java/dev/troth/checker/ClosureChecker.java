@@ -2,7 +2,6 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.CLOSURES;
 
-import dev.troth.checker.ClosureDecoder.Key;
 import dev.troth.checker.ClosureDecoder.Part;
 import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.Disposition;
@@ -44,8 +43,8 @@ final class ClosureChecker {
 
     /** Call it after the models have applied {@code events}. */
     void checkMessages(List<Event> events) {
-        Map<Key, Part> sentParts = ClosureDecoder.decodeParts(block.listSent());
-        Map<Key, Part> receivedParts = ClosureDecoder.decodeParts(block.listReceived());
+        Map<ClosureDecoder.Key, Part> sentParts = ClosureDecoder.decodeParts(block.listSent());
+        Map<ClosureDecoder.Key, Part> receivedParts = ClosureDecoder.decodeParts(block.listReceived());
         Map<String, ClosureEntry.Builder> loggedByRoundId = new HashMap<>();
         for (Event event : events) {
             if (event.getRound().hasDecided()) {
@@ -66,12 +65,12 @@ final class ClosureChecker {
     }
 
     /** Removes the round's parts from {@code sentParts}. */
-    private void checkDecision(RoundModel round, RoundDecided decision, Map<Key, Part> sentParts) {
+    private void checkDecision(RoundModel round, RoundDecided decision, Map<ClosureDecoder.Key, Part> sentParts) {
         Map<String, ExpectedEntry> expectedByOwner = splitDecision(round, decision);
         Outcome summary = Outcome.newBuilder().setSummary(decision.getSummary()).build();
         String roundName = Identifiers.getName(round.id);
         for (String memberId : round.audience) {
-            Key key = new Key(memberId, roundName);
+            ClosureDecoder.Key key = new ClosureDecoder.Key(memberId, roundName);
             Part part = sentParts.remove(key);
             if (part == null || part.summary == null) {
                 if (part != null || !block.retirements.isDisconnected(memberId)) {
@@ -141,7 +140,7 @@ final class ClosureChecker {
     private void checkParticipationEvent(
             String roundId,
             ParticipationEvent event,
-            Map<Key, Part> receivedParts,
+            Map<ClosureDecoder.Key, Part> receivedParts,
             Map<String, ClosureEntry.Builder> loggedByRoundId) {
         Participation participation = organization.participations.get(roundId);
         if (participation == null || !participation.version.includesVersion6()) {
@@ -162,8 +161,8 @@ final class ClosureChecker {
                     .setHasDeferredEffects(event.getHasDeferredEffects())
                     .setLogHash(event.getLogHash())
                     .build();
-            Part part =
-                    receivedParts.get(new Key(Identifiers.getOrganizationId(roundId), Identifiers.getName(roundId)));
+            Part part = receivedParts.get(
+                    new ClosureDecoder.Key(Identifiers.getOrganizationId(roundId), Identifiers.getName(roundId)));
             if (part == null || !matchesReceived(part, event, logged)) {
                 violations.add(
                         CLOSURES,
@@ -184,7 +183,7 @@ final class ClosureChecker {
                 && received.clearDispositions().clearDetails().build().equals(logged);
     }
 
-    private void reportSent(Key key, String defect) {
+    private void reportSent(ClosureDecoder.Key key, String defect) {
         violations.add(
                 CLOSURES,
                 "block %d of %s sent %s %s for round_name=%s",
