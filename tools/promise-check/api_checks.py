@@ -16,6 +16,7 @@ from views import (
     get_terms,
     is_decided,
     is_from_version_4,
+    is_from_version_6,
     parse_window,
     select_fields,
 )
@@ -133,7 +134,8 @@ def check_agent_views(history: History) -> Iterator[str]:
         view, outcome = entry["response"], history.outcomes[entry["round"]]
         pledges = [each for each in outcome["pledges"] if get_organization_id(each["id"]) == entry["organization"]]
         own_ids = [each["id"] for each in pledges if each["resource"].endswith("-resource-0")]
-        is_withheld = any(
+        # From rules version 6, the receipt has only the summary.
+        is_withheld = not is_from_version_6(outcome) and any(
             "reason" in each or "taken_by" in each or each.get("committed_kw", each["kw"]) != each["kw"]
             for each in pledges
             if each["id"] not in own_ids

@@ -26,7 +26,7 @@ from check_runner import count_results, load_history, print_counters, run_checks
 from client import parse_time
 from history import RESPONSE_OPERATIONS, History
 from planting import report_planted_errors
-from views import CLOCK_TOLERANCE_SECONDS, is_from_version_4
+from views import CLOCK_TOLERANCE_SECONDS, is_from_version_4, is_from_version_6
 
 CHECKS = [
     checks.check_one_outcome,
@@ -127,6 +127,8 @@ def main():
         return 1 if violations else 0
     has_version_4 = any(map(is_from_version_4, history.outcomes.values()))
     importlib.import_module("planted_version_4_errors" if has_version_4 else "planted_precommit_errors")
+    if not all(map(is_from_version_6, history.outcomes.values())):
+        importlib.import_module("planted_withholding_errors")
     return 1 if report_planted_errors(history, entries, violations) or violations else 0
 
 

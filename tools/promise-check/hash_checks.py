@@ -4,9 +4,10 @@ from collections.abc import Iterator
 
 from history import History, group_by
 from receipts import compute_hash
-from views import get_summary, parse_millis
+from views import get_summary, is_from_version_6, parse_millis
 from wire import ABORT_REASONS, DECIDED_STATUSES, decode_protobuf
 
+SUMMARY_FIELD = 1
 TERMS_HASH_FIELD = 21
 LINKED_KINDS = ("decided", "settled", "notice_sent", "warning_sent")
 
@@ -63,6 +64,8 @@ def find_hash_errors(view: dict, events: list[dict], receipt_messages: list[byte
             yield "the receipt of a pledge has another terms_hash"
         if outcome.get(2) and outcome.get(4) != decided_hash:
             yield "the receipt of the outcome has another log_hash"
+        if is_from_version_6(view) and outcome.keys() - {SUMMARY_FIELD}:
+            yield "the receipt of the outcome has more than the summary"
 
 
 def check_round_hashes(history: History) -> Iterator[str]:

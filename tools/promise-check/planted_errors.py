@@ -321,11 +321,6 @@ def report_unknown_round_as_final(entry: dict) -> None:
     entry["response"]["retryable"] = False
 
 
-@plant_error(api_checks.check_agent_views, lambda entry: "receipt_withheld" in entry["response"])
-def show_withheld_receipt(entry: dict) -> None:
-    entry["response"]["receipt"] = entry["response"].pop("receipt_withheld")
-
-
 @plant_error(
     api_checks.check_agent_views,
     lambda entry: entry["operation"] == "read_round_as_agent" and "receipt" in entry["response"],

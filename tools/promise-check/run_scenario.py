@@ -31,7 +31,6 @@ RECOVERY_SECONDS = 15
 # The benchmark's checker expects no other writer, so its load outlasts the recorders' last windows and final reads.
 BENCHMARK_TAIL_SECONDS = 110
 RETIREMENT_SECONDS = 70
-RULES_VERSION = 5
 TRANSFER_MESSAGES = ["Downloading the live state", "Copied and verified the state's history"]
 OFFLOAD_MESSAGE = "Offloaded a segment"
 # A segment has 16,384 blocks, and the last full one stays on the replica.
@@ -135,7 +134,7 @@ class Scenario:
 
     def upgrade_group(self, group: list[Machine], delay_seconds: float) -> None:
         """Meanwhile the organization suffers only faults of its links and clocks."""
-        organization_id = group[0].organization_id
+        organization_id, rules_version = group[0].organization_id, self.options.rules_version
         store_directories = [self.output_directory / "stores" / f"{organization_id}-{index}" for index in range(2)]
         for directory in store_directories:
             directory.mkdir(parents=True)
@@ -149,10 +148,11 @@ class Scenario:
                     machine.stop_replica(signal.SIGTERM)
                     machine.launcher = self.options.troth
                     machine.update_config(history_storage={"local_retention": "PT1S", "stores": stores})
+                    machine.update_config(max_rules_version=rules_version)
                     machine.start_replica()
                     self.federation.wait_until_ready(group)
-        wait_until(lambda: group[0].fetch_status().get("rules_version") == RULES_VERSION, f"{organization_id} upgrades")
-        self.report_step(f"{organization_id} has activated rules version {RULES_VERSION}")
+        wait_until(lambda: group[0].fetch_status().get("rules_version") == rules_version, f"{organization_id} upgrades")
+        self.report_step(f"{organization_id} has activated rules version {rules_version}")
 
     def fill_two_segments(self) -> None:
         """A slow machine makes fewer and larger blocks, so the load alone may not reach OFFLOAD_HEIGHT.
@@ -227,7 +227,8 @@ def parse_options() -> argparse.Namespace:
 
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--troth", type=parse_path, required=True, help="the launcher of a built release")
-    parser.add_argument("--old-troth", type=parse_path, help="that of release 0.4.0; without it, nothing is upgraded")
+    parser.add_argument("--old-troth", type=parse_path, help="that of release 0.5.0; without it, nothing is upgraded")
+    parser.add_argument("--rules-version", type=int, default=6, help="of the replicas that run --troth")
     parser.add_argument("--output", type=parse_path, required=True, help="a new directory")
     parser.add_argument("--replicas", type=parse_sizes, default="3,5,3,3", help="of 3 or more organizations")
     parser.add_argument("--base-port", type=int, default=7400, help="in private network namespaces")
@@ -245,7 +246,10 @@ def main() -> int:
     if NAMESPACE_VARIABLE not in os.environ:
         # The end of the PID namespace's first process ends every replica and client.
         command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, "-B", *sys.argv]
-        os.execvpe(command[0], command, os.environ | {NAMESPACE_VARIABLE: "1", "TROTH_SKIP_BUILD": "1"})
+        environment = {NAMESPACE_VARIABLE: "1", "TROTH_SKIP_BUILD": "1"}
+        # Release 0.5.0 ignores this variable.
+        environment["TROTH_RULES_VERSION"] = str(options.rules_version)
+        os.execvpe(command[0], command, os.environ | environment)
     options.output.mkdir(parents=True)
     scenario = Scenario(options)
     has_passed = False

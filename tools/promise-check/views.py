@@ -34,6 +34,10 @@ def is_from_version_5(outcome: dict) -> bool:
     return outcome.get("rules_version", 1) >= 5
 
 
+def is_from_version_6(outcome: dict) -> bool:
+    return outcome.get("rules_version", 1) >= 6
+
+
 def select_fields(view, fields):
     return {field: view.get(field) for field in fields}
 

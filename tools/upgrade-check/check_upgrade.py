@@ -181,6 +181,7 @@ class UpgradeCheck:
     def check_old_release_exits(self) -> None:
         replica_id = "org-02:replica-3"
         self.cluster.stop_replicas(self.new, replica_id)
+        self.cluster.configure_replicas(self.old, replica_id)
         result = self.old.run_unchecked("cluster", "start", "--dir", self.cluster.directory, "--only", replica_id)
         require(result.returncode != 0, "the old release serves a log with newer rules")
         last_line = (self.cluster.get_replica_directory(replica_id) / "node.log").read_text().splitlines()[-1]
@@ -214,16 +215,28 @@ class UpgradeCheck:
         print(self.new.run_command("audit", "cross-check", "--dir", directory))
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_release_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("old_release", type=Path, help="a directory with the older release's `troth`")
     parser.add_argument(
         "--new-release", type=Path, default=Path(__file__).resolve().parents[2], help="default: this tree"
     )
-    parser.add_argument("--base-port", default=os.environ.get("TROTH_BASE_PORT", "7400"), help="the first of 30 ports")
+    parser.add_argument("--new-rules-version", type=int, default=6, help="the new release's max_rules_version")
+    parser.add_argument(
+        "--base-port", type=int, default=os.environ.get("TROTH_BASE_PORT", "7400"), help="the first of 30 ports"
+    )
+
+
+def create_releases(options: argparse.Namespace) -> tuple[Release, Release]:
+    """Returns the old and the new release."""
+    return Release(options.old_release.resolve()), Release(options.new_release.resolve(), options.new_rules_version)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_release_options(parser)
     parser.add_argument("--open-seconds", type=int, default=240, help="must outlast the upgrade of three organizations")
     options = parser.parse_args()
-    old, new = Release(options.old_release.resolve()), Release(options.new_release.resolve())
+    old, new = create_releases(options)
     directory = Path(tempfile.mkdtemp(prefix="troth-upgrade-"))
     cluster_option = ("--dir", directory / "cluster")
     try:

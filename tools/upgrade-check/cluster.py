@@ -35,8 +35,11 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
 
 
 class Release:
-    def __init__(self, directory: Path) -> None:
+    """Its replicas get `max_rules_version`, or the release's default if that is None."""
+
+    def __init__(self, directory: Path, max_rules_version: int | None = None) -> None:
         self.launcher = directory / "troth"
+        self.max_rules_version = max_rules_version
 
     def run_unchecked(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         command = [str(self.launcher), *map(str, arguments)]
@@ -67,7 +70,18 @@ class Cluster:
     def get_replica_directory(self, replica_id: str) -> Path:
         return self.directory.joinpath(*replica_id.split(":"))
 
+    def configure_replicas(self, release: Release, selection: str) -> None:
+        """`selection` is the id of an organization or of a replica."""
+        for replica_id in [selection] if ":" in selection else self.list_replicas(selection):
+            config_file = self.get_replica_directory(replica_id) / "node.json"
+            config = json.loads(config_file.read_text())
+            config.pop("max_rules_version", None)
+            if release.max_rules_version is not None:
+                config["max_rules_version"] = release.max_rules_version
+            config_file.write_text(json.dumps(config))
+
     def start_replicas(self, release: Release, selection: str) -> None:
+        self.configure_replicas(release, selection)
         release.run_command("cluster", "start", "--dir", self.directory, "--only", selection)
 
     def stop_replicas(self, release: Release, selection: str) -> None:
