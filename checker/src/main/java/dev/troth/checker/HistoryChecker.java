@@ -113,6 +113,8 @@ public final class HistoryChecker {
     }
 
     /**
+     * Reads the organizations' logs in parallel, and checks them and {@code history}.
+     *
      * @param logs an organization's first entry is its longest log and starts at height 1; any others are compared
      *     with it and may start anywhere
      */
