@@ -63,8 +63,10 @@ or when its checkpoint is the log's last block.
 **What remains.** A peer that answers after 3 s halts the group as before, after it has acknowledged writes (`RestartSurveyTest.acknowledgesAWriteOnSnapshotsOfAllMachinesBeforeASlowPeerAnswers`).
 No timeout fixes that: until the answer, the group has the same disks and inputs as after a power loss beside a dead peer, which it must outlast.
 
-The replicas are ready during the survey, so a read can return the restored state (`readsTheRestoredStateDuringTheSurvey`). Delaying reads was not built. Beside a silent peer it would withhold every effect from
-the agents for 3 s after each restart, and a slower peer would still find such reads.
+In release 0.5.0 the replicas were ready during the survey, so a read could return the restored state. Since 0.6.0 a replica answers no read, and is not ready, before it has certified a block of a
+leader that its process has known (`KnownLeaders`). Every new leader makes a block at once, so this needs no message, and works beside a leader of 0.5.0. Beside a silent peer it withholds the effects for 3 s after
+a restart of the whole group, which is why 0.5.0 had rejected it; but those effects could be ones that the lost blocks had cancelled. The first attempt also held back the answers to a peer's survey, which use the
+read barrier: two groups that restarted together then waited for each other, for 2.96 s instead of 0.5 s.
 By reading, no survey runs if the new leader kept running while it was cut off, or runs 0.4.0.
 
 ## Old releases

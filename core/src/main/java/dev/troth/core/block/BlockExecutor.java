@@ -20,6 +20,7 @@ public final class BlockExecutor {
     private final long heapBudgetBytes;
     private @Nullable ChainState loadedChainState;
     private long loadedNextTimerMillis;
+    private long loadedLeaderTerm;
     private BlockVerifier verifier;
     private StateMachine machine;
     private BlockSealer sealer;
@@ -38,6 +39,7 @@ public final class BlockExecutor {
         machine.setHeapBudget(heapBudgetBytes);
         sealer = new BlockSealer(loadedChainState, store);
         loadedNextTimerMillis = machine.getNextTimerMillis();
+        loadedLeaderTerm = machine.getLeaderTerm();
     }
 
     /** Continues from the checkpoint in {@code store}. An empty store is the state before genesis. */
@@ -57,6 +59,10 @@ public final class BlockExecutor {
     /** Returns null if the store was empty. */
     public @Nullable ChainState getLoadedChainState() {
         return loadedChainState;
+    }
+
+    public long getLoadedLeaderTerm() {
+        return loadedLeaderTerm;
     }
 
     public long getLoadedNextTimerMillis() {

@@ -190,6 +190,11 @@ public final class StateMachine {
         heapBudgetBytes = bytes;
     }
 
+    /** Returns the term of the leader that proposed the last executed block. */
+    public long getLeaderTerm() {
+        return leaderTerm;
+    }
+
     public StateQueries getQueries() {
         return new Queries(this);
     }

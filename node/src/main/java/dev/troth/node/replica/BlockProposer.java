@@ -200,9 +200,7 @@ final class BlockProposer {
         timer.onLeaderChanged();
         LogStatus status = log.getStatus();
         String leaderId = status.leaderId();
-        if (leaderId != null) {
-            restartSurvey.onLeaderKnown(status.term());
-        }
+        restartSurvey.onLeaderChanged(status);
         downlink.onLeaderChanged(
                 environment.getMonotonicNanos(), leaderId != null && !leaderId.equals(config.replicaId()));
         commands.advanceTerm(term);

@@ -255,7 +255,8 @@ public final class Replica implements ReplicaService {
                 progress,
                 peers::getMaxReportedHeight,
                 peers::describeDispute,
-                stateTransfer::isCopyingHistory);
+                stateTransfer::isCopyingHistory,
+                executor.getLoadedLeaderTerm());
         overdueEffects =
                 new OverdueEffectDecliner(environment, replicaId, stages.publish(), links, clock, readiness, router);
         outcomeForwarder = new OutcomeForwarder(
@@ -296,7 +297,8 @@ public final class Replica implements ReplicaService {
         peers.setHistoryStatus(readiness::getHistoryStatus);
         peers.setTerms(log::getInitialTerm, () -> log.getStatus().term(), log::getHandshakeTerm);
         peers.setContacts(config.peerContacts());
-        peers.setReadBarrier(() -> readCertified(/* stale= */ false, history::getCertifiedHeight));
+        // Two groups that restart together answer each other's rollback checks before either allows reads.
+        peers.setReadBarrier(() -> guardRead(readiness.isCurrent(), () -> waitForReadHeight(/* stale= */ false)));
         addListener(peers);
     }
 
@@ -450,28 +452,33 @@ public final class Replica implements ReplicaService {
     public <T> CompletableFuture<T> read(boolean stale, Function<StateQueries, T> query) {
         record Observation<T>(T result, long height) {}
         // The fold runs ahead of certification, so the result is held until the state that it observed is certified.
-        return guardRead(() -> waitForReadHeight(stale)
-                .thenApplyAsync(
-                        _ -> new Observation<>(query.apply(executor.getQueries()), pipeline.getExecutedHeight()),
-                        queryScheduler)
-                .thenComposeAsync(
-                        observation ->
-                                waiters.waitForHeight(observation.height()).thenApply(_ -> observation.result()),
-                        stages.publish()));
+        return guardRead(
+                readiness.allowsReads(),
+                () -> waitForReadHeight(stale)
+                        .thenApplyAsync(
+                                _ -> new Observation<>(
+                                        query.apply(executor.getQueries()), pipeline.getExecutedHeight()),
+                                queryScheduler)
+                        .thenComposeAsync(
+                                observation -> waiters.waitForHeight(observation.height())
+                                        .thenApply(_ -> observation.result()),
+                                stages.publish()));
     }
 
     @Override
     public <T> CompletableFuture<T> readCertified(boolean stale, Supplier<T> query) {
-        return guardRead(() -> waitForReadHeight(stale).thenApplyAsync(_ -> query.get(), stages.publish()));
+        return guardRead(
+                readiness.allowsReads(),
+                () -> waitForReadHeight(stale).thenApplyAsync(_ -> query.get(), stages.publish()));
     }
 
-    private <T> CompletableFuture<T> guardRead(Supplier<CompletableFuture<T>> read) {
-        return readiness.isCaughtUp() && !readiness.isDisputed()
+    private <T> CompletableFuture<T> guardRead(boolean isAllowed, Supplier<CompletableFuture<T>> read) {
+        return isAllowed
                 ? progress.getPipelineWatchdog().guardRequest(read)
                 : CompletableFuture.failedFuture(readiness.createRefusal());
     }
 
-    private CompletableFuture<?> waitForReadHeight(boolean stale) {
+    private CompletableFuture<Void> waitForReadHeight(boolean stale) {
         return (stale ? CompletableFuture.completedFuture(0L) : progress.requestReadHeight())
                 .thenComposeAsync(waiters::waitForHeight, stages.publish());
     }
@@ -627,7 +634,7 @@ public final class Replica implements ReplicaService {
             checkpoints.write(checkpoint, block.output().commonDeadlineMillis());
         }
         waiters.onPublished(block.height());
-        readiness.onPublished(block.height());
+        readiness.onPublished(block.height(), sealed.getBlock().getLeaderTerm());
         overdueEffects.onPublished(block.height());
         outcomeForwarder.onPublished(block.output().unforwardedOutcomes());
     }

@@ -1,6 +1,8 @@
 package dev.troth.node.replica;
 
 import dev.troth.node.peer.PeerStreams;
+import dev.troth.node.replica.health.KnownLeaders;
+import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.SerialExecutor;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +16,7 @@ final class RestartSurvey {
     private final ReplicatedLog log;
     private final PeerStreams peers;
     private final Runnable completionListener;
-    /** The first term whose leader this process has known. */
-    private long firstLeaderTerm = Long.MAX_VALUE;
+    private final KnownLeaders knownLeaders = new KnownLeaders();
 
     private boolean isRunning;
     private boolean isComplete;
@@ -27,16 +28,13 @@ final class RestartSurvey {
         this.completionListener = completionListener;
     }
 
-    void onLeaderKnown(long term) {
-        firstLeaderTerm = Math.min(firstLeaderTerm, term);
+    void onLeaderChanged(LogStatus status) {
+        knownLeaders.recordStatus(status);
     }
 
-    /**
-     * Returns whether a leader may extend a log whose last block is of {@code lastBlockTerm}, and otherwise starts the survey.
-     * A block of a leader that this process has known shows that the group has been running.
-     */
+    /** Returns whether a leader may extend a log whose last block is of {@code lastBlockTerm}, and otherwise starts the survey. */
     boolean allowsProposal(long lastBlockTerm) {
-        isComplete |= lastBlockTerm >= firstLeaderTerm;
+        isComplete |= knownLeaders.includesTerm(lastBlockTerm);
         if (!isComplete && !isRunning) {
             isRunning = true;
             var _ = checkForRollback()

@@ -32,6 +32,9 @@ public final class Readiness {
     /** Begins the {@code wait_reason} of a replica that has caught up through a state transfer. */
     public static final String COPYING_REASON = "it is copying the history from the other replicas";
 
+    public static final String ROLLBACK_CHECK_REASON =
+            "it waits for its leader's first block, before which a restarted group asks its peers for later blocks";
+
     private final String replicaId;
     private final KeySet initialKeySet;
     private final SerialExecutor executor;
@@ -47,7 +50,9 @@ public final class Readiness {
     private final Supplier<String> disputeReason;
     private final BooleanSupplier isCopyingHistory;
     private volatile long requiredHeight = Long.MAX_VALUE;
+    private final KnownLeaders knownLeaders = new KnownLeaders();
     private volatile long publishedHeight;
+    private volatile long publishedLeaderTerm;
     private long minRequiredHeight = 1;
     private boolean probing;
 
@@ -65,7 +70,9 @@ public final class Readiness {
             ProgressMonitor progress,
             LongSupplier maxReportedHeight,
             Supplier<String> disputeReason,
-            BooleanSupplier isCopyingHistory) {
+            BooleanSupplier isCopyingHistory,
+            long loadedLeaderTerm) {
+        this.publishedLeaderTerm = loadedLeaderTerm;
         this.disputeReason = disputeReason;
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
@@ -85,6 +92,7 @@ public final class Readiness {
 
     /** Asks the leader for the height to catch up to, unless that is known and reads succeed. Call it on the publish executor. */
     public void probeLeader() {
+        knownLeaders.recordStatus(log.getStatus());
         if ((requiredHeight != Long.MAX_VALUE && !progress.hasReadFailed())
                 || probing
                 || log.getStatus().leaderId() == null) {
@@ -109,7 +117,8 @@ public final class Readiness {
         }
     }
 
-    public void onPublished(long height) {
+    public void onPublished(long height, long leaderTerm) {
+        publishedLeaderTerm = leaderTerm;
         publishedHeight = height;
     }
 
@@ -146,6 +155,15 @@ public final class Readiness {
 
     public boolean isCaughtUp() {
         return publishedHeight >= Math.max(requiredHeight, getGroupHeight() - MAX_LAG_BLOCKS);
+    }
+
+    public boolean isCurrent() {
+        return isCaughtUp() && !isDisputed();
+    }
+
+    /** After a restart of the whole group, the state may be that of snapshots until the leader has made a block. */
+    public boolean allowsReads() {
+        return isCurrent() && knownLeaders.includesTerm(publishedLeaderTerm);
     }
 
     /** Returns whether the log may be a second history. The replica then answers nothing but the retirement of a peer. */
@@ -243,6 +261,9 @@ public final class Readiness {
         if (!signer.canSign(keySet.getMembersList())) {
             return "key epoch " + keySet.getEpoch() + " does not list it with a key from its signing_key_directory";
         }
-        return progress.getFailureReason();
+        String failureReason = progress.getFailureReason();
+        return failureReason.isEmpty() && !knownLeaders.includesTerm(publishedLeaderTerm)
+                ? ROLLBACK_CHECK_REASON
+                : failureReason;
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.troth.node.replica.health.Readiness;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.testkit.simulation.SimulatedMachine;
@@ -63,19 +64,23 @@ class RestartSurveyTest extends TwoOrganizationScenario {
         assertRollbackHaltsAReplica();
     }
 
-    /** Passes only while the replicas answer reads during the survey. */
     @Test
-    @Tag("known-issue")
-    void readsTheRestoredStateDuringTheSurvey() {
+    void answersNoReadAndIsNotReadyDuringTheSurvey() {
         int sharedHeight = restartFromSnapshots();
         delayHome();
-        waitUntilReady(participant);
-        var request = GetResourceRequest.newBuilder().setName("lost").build();
+        waitUntilRecovered();
 
-        assertRefused(
-                participant.findLeader(),
-                service -> service.getResource(ADMIN, request),
-                ErrorCode.ERROR_CODE_NOT_FOUND);
+        for (SimulatedReplica replica : participant.getReplicas()) {
+            assertThat(replica.getStatus().getReady()).isFalse();
+            for (boolean stale : List.of(false, true)) {
+                var request = GetResourceRequest.newBuilder()
+                        .setName("lost")
+                        .setStale(stale)
+                        .build();
+                assertRefused(
+                        replica, service -> service.getResource(ADMIN, request), ErrorCode.ERROR_CODE_UNAVAILABLE);
+            }
+        }
 
         assertThat(monitor.getHeaders(participant.getId())).hasSize(sharedHeight);
         assertRollbackHaltsAReplica();
@@ -156,9 +161,20 @@ class RestartSurveyTest extends TwoOrganizationScenario {
                 .toList();
     }
 
-    /** Returns the time from the readiness of the participant's replicas to its first acknowledged write. */
+    /** Waits until nothing but the survey keeps the participant's replicas from being ready. */
+    private void waitUntilRecovered() {
+        simulation.runUntil(
+                participant + " has recovered",
+                () -> participant.getReplicas().stream()
+                        .map(SimulatedReplica::getStatus)
+                        .allMatch(status ->
+                                status.getReady() || status.getWaitReason().equals(Readiness.ROLLBACK_CHECK_REASON)),
+                ofSeconds(60));
+    }
+
+    /** Returns the time from the recovery of the participant's replicas to its first acknowledged write. */
     private Duration measureFirstWrite() {
-        waitUntilReady(participant);
+        waitUntilRecovered();
         long startNanos = simulation.getElapsedNanos();
         call(participant.findLeader(), putResource("after-the-restart"));
         return Duration.ofNanos(simulation.getElapsedNanos() - startNanos);
