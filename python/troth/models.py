@@ -232,6 +232,7 @@ class Round(RoundTerms, total=False):
     retired_participants: list[str]
     omitted_organizations: list[str]
     unannounced_organizations: list[str]
+    unreachable_organizations: list[str]
     stand_down: StandDown
     stand_down_unconfirmed: list[str]
     available_standby_kw: int

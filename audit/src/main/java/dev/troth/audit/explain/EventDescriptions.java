@@ -60,7 +60,7 @@ public final class EventDescriptions {
             case ABORT_REASON_UNSPECIFIED -> "finalized with " + summary.getCommittedKw() + " kW";
             case ABORT_REASON_TARGET_NOT_MET ->
                 summary.getShortfallKw() == 0
-                        ? "aborted because its search for a selection ended at the step limit, although one may exist"
+                        ? "aborted because its search for a selection gave up at the step limit, although one may exist"
                         : "aborted " + summary.getShortfallKw() + " kW short of its target";
             case ABORT_REASON_CANCELLED -> "aborted on cancellation";
             case ABORT_REASON_EXPIRED -> "aborted undecided at its decide_by time or the end of its window";
@@ -243,7 +243,7 @@ public final class EventDescriptions {
     }
 
     private static String describeSearchLimit(boolean isLimited) {
-        return isLimited ? "; its search was incomplete, so a better selection may exist" : "";
+        return isLimited ? "; its search gave up at the step limit, so a better selection may exist" : "";
     }
 
     /** Returns a suffix for the text of a decline, which is empty if nothing more is known. */

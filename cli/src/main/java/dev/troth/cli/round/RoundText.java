@@ -53,7 +53,11 @@ public final class RoundText {
             }
         }
         if (round.getSearchLimited()) {
-            line.append("; the search was incomplete, so a better selection may exist");
+            line.append(
+                    round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED
+                            ? "; the search gave up at its step limit, so a selection that meets " + target
+                                    + " may exist"
+                            : "; the search gave up at its step limit, so a better selection may exist");
         }
         if (round.getOmittedOrganizationsCount() > 0) {
             line.append("; not in the audience, because not known to have rules version 4: "
@@ -62,6 +66,10 @@ public final class RoundText {
         if (round.getUnannouncedOrganizationsCount() > 0) {
             line.append("; cannot pledge yet, because unreachable or without memory for more rounds: "
                     + String.join(", ", round.getUnannouncedOrganizationsList()));
+        }
+        if (round.getUnreachableOrganizationsCount() > 0) {
+            line.append("; cannot pledge, because unreachable or not having admitted the home: "
+                    + String.join(", ", round.getUnreachableOrganizationsList()));
         }
         if (round.getWaitingForCount() > 0) {
             line.append("; waiting for " + String.join(", ", round.getWaitingForList()));

@@ -36,4 +36,21 @@ class ConsoleAudienceTest extends ConsoleScenario {
         browser.runScript("window.isAnnounced = true");
         browser.waitForNoText("main", "Cannot pledge yet");
     }
+
+    @Test
+    void namesUnreachableMembersAndASearchThatGaveUp() {
+        String roundId = openRound("unreachable", Duration.ofHours(1));
+        // AdministrationTest and MeritOrderTest cover the fields themselves.
+        browser.editResponses("""
+                if (json.id === args[0]) {
+                  const abort = { status: 'ABORTED', abort_reason: 'TARGET_NOT_MET', search_limited: true, decided_at: json.deadline };
+                  Object.assign(json, window.isAborted ? abort : { unreachable_organizations: ['org-03'] });
+                }""", roundId);
+
+        browser.setFragment("#/rounds/" + roundId);
+
+        browser.waitForText("main", "Cannot pledge org-03: unreachable, or without this home as a member");
+        browser.runScript("window.isAborted = true");
+        browser.waitForText("main", "Aborted: search gave up", "gave up at its step limit, although one may exist");
+    }
 }

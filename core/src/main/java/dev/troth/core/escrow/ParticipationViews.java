@@ -7,6 +7,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.view.PledgeRange;
+import dev.troth.proto.AbortReason;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
@@ -55,6 +56,9 @@ public final class ParticipationViews {
                 .setCommittedKw(outcome.getCommittedKw())
                 .setAbortReason(outcome.getAbortReason())
                 .setShortfallKw(outcome.getShortfallKw())
+                // Only a search that gave up proves no shortfall.
+                .setSearchLimited(outcome.getAbortReason() == AbortReason.ABORT_REASON_TARGET_NOT_MET
+                        && outcome.getShortfallKw() == 0)
                 .setDecidedAtMillis(outcome.getDecidedAtMillis());
     }
 

@@ -26,6 +26,7 @@ final class RoundSnapshot implements RoundView {
     private final @Nullable MessageLocation outcomeLocation;
     private final boolean isOutcomeForwarded;
     private final long lastEventHeight;
+    private final List<String> openAudienceIds;
 
     /** Captures up to {@code limit} pledges from {@code firstIndex}. A limit of 0 also omits {@code holding_kw}. */
     RoundSnapshot(Actors actors, Participation participation, int firstIndex, int limit) {
@@ -68,6 +69,7 @@ final class RoundSnapshot implements RoundView {
         view = summary.build();
         outcomeLocation = participation.getOutcomeLocation(actors.organizationId);
         lastEventHeight = round == null ? 0 : round.getLastHeight();
+        openAudienceIds = round != null && round.isOpen() ? RoundViews.listAudience(round) : List.of();
     }
 
     /** Returns the round as a participant knows it, with its pending pledges instead of the accepted ones. */
@@ -122,6 +124,11 @@ final class RoundSnapshot implements RoundView {
     @Override
     public boolean isOutcomeForwarded() {
         return isOutcomeForwarded;
+    }
+
+    @Override
+    public List<String> listOpenAudience() {
+        return openAudienceIds;
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -74,6 +75,10 @@ public final class RoundViews {
     /** Requires {@code firstIndex <= endIndex <= pledge_count}. */
     public static AcceptedRange capturePledges(RoundActor round, int firstIndex, int endIndex) {
         return new AcceptedRange(round, firstIndex, endIndex);
+    }
+
+    public static List<String> listAudience(RoundActor round) {
+        return round.getAudience().getOrganizationIds();
     }
 
     public static int getPledgeCount(RoundActor round) {

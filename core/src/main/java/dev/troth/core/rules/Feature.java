@@ -254,6 +254,8 @@ public enum Feature {
     SHARED_CANCELLATION(4),
     /** An operator may withdraw a pledge, which an outage needs while the pledge's round is open. */
     OPERATOR_WITHDRAWALS(5),
+    /** The refusal of a firm pledge recommends shared escrow only if a shared pledge would be admitted. */
+    CHECKED_SHARING_ADVICE(6),
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2),
     /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */

@@ -2,6 +2,7 @@ package dev.troth.core.view;
 
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Round;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ public interface RoundView {
     /** Returns whether {@link #getOutcomeLocation} is that of a {@code ForwardedOutcome}, which contains the home's receipt. */
     default boolean isOutcomeForwarded() {
         return false;
+    }
+
+    /** Returns the audience of an open round at its home, and otherwise an empty list. */
+    default List<String> listOpenAudience() {
+        return List.of();
     }
 
     /** Returns the height of the round actor's last event, or 0 at an organization other than the home. */

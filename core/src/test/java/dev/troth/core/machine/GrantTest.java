@@ -108,6 +108,18 @@ class GrantTest extends ScriptedGrants {
     }
 
     @Test
+    void recommendsSharedEscrowOnlyIfASharedPledgeIsAdmitted() {
+        announceRound("a", 60);
+        ScriptedRound round = announceRound("b");
+        assertThat(round.tryPledge(createFirm(PLANT, 50)).getMessage()).contains("use escrow=SHARED");
+        assertThat(round.tryPledge(createFirm(PLANT, 40)).getMessage()).isEmpty();
+        ScriptedRound later = announceRound("c");
+
+        assertThat(later.tryPledge(createFirm(PLANT, 61)).getMessage()).contains("a shared pledge cannot use");
+        assertThat(later.tryPledge(createShared(PLANT, 61)).getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
+    }
+
+    @Test
     void admitsFirmHoldsAndLowerLimitsOnlyBesideAllGrants() {
         ScriptedRound first = announceRound("a", 40);
         announceRound("b", 40).sendRequest(0, 40);

@@ -129,10 +129,12 @@ class MeritOrderTest {
 
         scenario.decideRound();
 
-        assertThat(scenario.getRound(ROUND))
-                .returns(ABORT_REASON_TARGET_NOT_MET, Round::getAbortReason)
-                .returns(true, Round::getSearchLimited)
-                .returns(0L, Round::getShortfallKw);
+        assertThat(List.of(
+                        scenario.getRound(ROUND), scenario.getRound("east", ROUND), scenario.getRound("west", ROUND)))
+                .allSatisfy(round -> assertThat(round)
+                        .returns(ABORT_REASON_TARGET_NOT_MET, Round::getAbortReason)
+                        .returns(true, Round::getSearchLimited)
+                        .returns(0L, Round::getShortfallKw));
     }
 
     @Test

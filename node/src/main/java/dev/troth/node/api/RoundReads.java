@@ -272,8 +272,16 @@ final class RoundReads {
         return view.getVisitedPledgeCount() <= MAX_SMALL_VIEW_PLEDGE_COUNT ? smallViewExecutor : bulkExecutor;
     }
 
-    private static Round createFullView(RoundView view, Optional<Receipt> receipt) {
+    private Round createFullView(RoundView view, Optional<Receipt> receipt) {
         Round round = view.toProto(_ -> true, MAX_PAGE_TERMS_BYTES);
+        List<String> unreachableIds = view.listOpenAudience().stream()
+                .filter(id -> !replica.isReachable(id))
+                .toList();
+        if (!unreachableIds.isEmpty()) {
+            return round.toBuilder()
+                    .addAllUnreachableOrganizations(unreachableIds)
+                    .build();
+        }
         return receipt.map(found -> round.toBuilder().setReceipt(found).build()).orElse(round);
     }
 }

@@ -20,12 +20,19 @@ final class UnknownRounds {
                     .setMessage(error.getMessage() + ", and its home, " + homeId + ", is retired")
                     .build();
         }
-        return homeId.equals(organizationId)
-                ? error
-                : Futures.makeRetryable(
-                        error,
-                        "its announcement by " + homeId + " is late, or is deferred because " + organizationId
-                                + " is full (see unannounced_organizations in the home's view), or it does not exist, or its audience lacks "
-                                + organizationId);
+        if (homeId.equals(organizationId)) {
+            return error;
+        }
+        if (replica.getStatus().getPeersList().stream()
+                .noneMatch(peer -> peer.getOrganizationId().equals(homeId))) {
+            return Futures.makeRetryable(
+                    error,
+                    organizationId + " has not admitted its home, " + homeId + " (see 'troth organization admit')");
+        }
+        return Futures.makeRetryable(
+                error,
+                "its announcement by " + homeId + " is late, or is deferred because " + organizationId
+                        + " is full (see unannounced_organizations in the home's view), or it does not exist, or its audience lacks "
+                        + organizationId);
     }
 }

@@ -73,7 +73,9 @@ export function describeRound(session, round, hasLostPledge = false) {
   }
   if (round.status === 'ABORTED') {
     const tone = round.abort_reason === 'CANCELLED' ? 'neutral' : 'critical';
-    return { tone, label: `Aborted: ${LABEL_BY_ABORT_REASON[round.abort_reason]}` };
+    // An entry of the round feed has no `search_limited`, but only a search that gave up proves no shortfall.
+    const hasGivenUp = round.abort_reason === 'TARGET_NOT_MET' && !round.shortfall_kw;
+    return { tone, label: `Aborted: ${hasGivenUp ? 'search gave up' : LABEL_BY_ABORT_REASON[round.abort_reason]}` };
   }
   if (round.status === 'FINALIZED') {
     if (round.stand_down) {

@@ -10,6 +10,8 @@ import { formatCountdown, formatTime, formatWindow, toLocalTime } from './time.j
 import { renderAssuredTile } from './warnings.js';
 import { renderProperties, renderTile } from './widgets.js';
 
+const LIMITED_SEARCH_TEXT = 'Gave up at its step limit, so a cheaper or smaller selection may exist';
+
 const { div, section, span } = html;
 
 /** `index` is absent until the pledges are read. */
@@ -48,6 +50,8 @@ export function renderRoundSummary(session, round, index) {
       ['Cancelled by', round.cancelled_by],
       ['Organizations', formatAudience(round)],
       ['Cannot pledge yet', round.unannounced_organizations && renderUnannounced(round.unannounced_organizations)],
+      ['Cannot pledge', round.unreachable_organizations && renderUnreachable(round.unreachable_organizations)],
+      ['Search', round.status === 'FINALIZED' && round.search_limited && span({ class: 'warning' }, LIMITED_SEARCH_TEXT)],
       ['Rules version', round.rules_version],
     ]),
   );
@@ -80,7 +84,7 @@ function renderStandbyTile(round) {
 
 function renderAbortedTile(round) {
   if (round.search_limited) {
-    const cause = 'The search for a selection ended at its step limit, although one may exist';
+    const cause = 'The search for a selection gave up at its step limit, although one may exist';
     return renderTile('committed', 'Committed', formatPower(round.committed_kw), span({ class: 'critical' }, cause));
   }
   if (round.smallest_selection_kw) {
@@ -166,6 +170,10 @@ function renderMeter(round) {
     renderMarker('Target', round.target_kw, 11),
     round.cap_kw && renderMarker('Cap', round.cap_kw, 57),
   );
+}
+
+function renderUnreachable(organizationIds) {
+  return span({ class: 'warning' }, `${formatIds(organizationIds, 8)}: unreachable, or without this home as a member`);
 }
 
 function renderUnannounced(organizationIds) {

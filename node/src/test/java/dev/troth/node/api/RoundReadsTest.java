@@ -99,6 +99,7 @@ class RoundReadsTest {
         return createStub(RoundView.class, (_, method, _) -> switch (method.getName()) {
             case "getVisitedPledgeCount" -> roundId.equals(LARGE_ROUND) ? 10_000 : 1;
             case "isOutcomeForwarded" -> false;
+            case "listOpenAudience" -> List.of();
             case "toProto" -> Round.newBuilder().setId(roundId).build();
             default -> null;
         });

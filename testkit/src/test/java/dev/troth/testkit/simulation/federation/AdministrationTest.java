@@ -4,10 +4,12 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.Role;
 import java.time.Duration;
@@ -60,6 +62,32 @@ class AdministrationTest extends AgentScenario {
                         ADMIN, added.getKeySet().toBuilder().setEpoch(1).build()));
 
         simulation.runUntil("org-3 is reachable", isReachable, Duration.ofSeconds(60));
+    }
+
+    @Test
+    void namesAMissingAdmissionToTheOpenerAndToTheMember() {
+        var added = new SimulatedOrganization(context, "org-3", 3, monitor, SimulatedOrganization.SMALL_LOG_OPTIONS);
+        Federation file = call(getReplica(0), service -> service.getFederation(ADMIN)).toBuilder()
+                .addOrganizations(added.getDescription())
+                .build();
+        added.getKeySet().getMembersList().forEach(member -> added.startReplica(member, file));
+        waitUntilReady(added);
+        call(home.findLeader(), service -> service.addOrganization(ADMIN, added.getDescription()));
+        simulation.runFor(Duration.ofSeconds(10));
+        var opening = openRound("first", 1, Duration.ofMinutes(5));
+        var pledge = submit("org-3:first", "p1", "org-2:plant");
+
+        assertThat(call(added.findLeader(), opening).getUnreachableOrganizationsList())
+                .containsExactly("org-2");
+        assertThatThrownBy(() -> call(getReplica(0), pledge))
+                .hasStackTraceContaining("org-2 has not admitted its home, org-3");
+
+        call(getReplica(0), service -> service.addOrganization(ADMIN, added.getDescription()));
+        simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(call(added.findLeader(), opening).getUnreachableOrganizationsList())
+                .isEmpty();
+        assertThat(call(getReplica(0), pledge).getStatus()).isEqualTo(PledgeStatus.PLEDGE_STATUS_ACCEPTED);
     }
 
     @Test
