@@ -95,8 +95,9 @@ public final class Node {
                 .withPeerContacts(config.getPeerContactsList());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
-        environment.setOffloadSettings(new HistoryStores(configFile, config)
-                .openStores(files.getFederation(), environment::waitForCompletion));
+        var historyStores = new HistoryStores(configFile, config);
+        environment.setOffloadSettings(historyStores.openStores(files.getFederation(), environment::waitForCompletion));
+        historyStores.startWriters();
         environment.lockMembershipRecord(files.getMembershipLockFile());
         files.claimDataDirectory();
         CompletableFuture.allOf(storeLibrary, signatureLibrary).join();

@@ -3,11 +3,14 @@ package dev.troth.openadr;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import dev.troth.client.TrothClient;
 import dev.troth.ledger.key.TlsKeys;
 import dev.troth.openadr.dispatch.VenSession;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -27,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509KeyManager;
 import org.slf4j.Logger;
@@ -38,6 +42,9 @@ public final class VtnServer implements AutoCloseable {
     private static final String SERVICE_PATH_PATTERN =
             "/OpenADR2/Simple/2\\.0b/(?:EiRegisterParty|EiEvent|EiOpt|EiReport|OadrPoll)";
     private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+    /** A VEN may connect anew for each poll, and the handshake is most of its cost. */
+    private static final int EVENT_LOOP_COUNT = Runtime.getRuntime().availableProcessors();
 
     /** OpenADR 2.0b requires the ECDSA suite with CBC. Its other suite lacks forward secrecy, and the JDK disables it. */
     private static final List<String> CIPHER_SUITES = List.of(
@@ -60,7 +67,7 @@ public final class VtnServer implements AutoCloseable {
                     ven.venId(), new VenQueue(ven.venId(), new VenEndpoint(settings, ven, session), session, timeout));
         }
         vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(1)
+                .setEventLoopPoolSize(EVENT_LOOP_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     }
 
@@ -70,6 +77,9 @@ public final class VtnServer implements AutoCloseable {
      * @param timeout the time from the arrival of a request until it gets HTTP 503
      */
     public static VtnServer start(Path configFile, TrothClient client, Duration timeout) {
+        // BoringSSL lacks the suite that OpenADR requires, so the JDK's TLS runs on this provider's faster elliptic
+        // curves.
+        AmazonCorrettoCryptoProvider.install();
         VtnSettings settings = VtnSettings.load(configFile, client);
         VtnServer server = new VtnServer(settings, client, timeout);
         try {
@@ -129,11 +139,12 @@ public final class VtnServer implements AutoCloseable {
             LOGGER.warn("Refused a payload: ven_id={} {}", getQueue(context).getVenId(), message);
             sendResult(context, HttpResult.createError(413, message));
         });
-        vertx.createHttpServer(options)
+        Supplier<Deployable> listener = () -> _ -> vertx.createHttpServer(options)
                 .requestHandler(router)
                 .listen(
                         settings.listenAddress().port(),
-                        settings.listenAddress().host())
+                        settings.listenAddress().host());
+        vertx.deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOP_COUNT))
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();

@@ -17,6 +17,7 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -40,6 +41,7 @@ public final class HistoryStores {
 
     private final Path configFile;
     private final NodeConfig config;
+    private final List<SubprocessDirectoryStore> directoryStores = new ArrayList<>();
 
     public HistoryStores(Path configFile, NodeConfig config) {
         this.configFile = configFile;
@@ -77,6 +79,20 @@ public final class HistoryStores {
                         : DEFAULT_LOCAL_RETENTION);
     }
 
+    /**
+     * Starts the processes that write to the opened directory stores. The first write can be weeks later, and a JVM cannot
+     * start a process once its JDK has been updated in place.
+     */
+    public void startWriters() {
+        for (SubprocessDirectoryStore store : directoryStores) {
+            try {
+                store.getOrStartWriter();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot start the process that writes to " + store.getLocation(), e);
+            }
+        }
+    }
+
     /** A waiter for a thread that no replica owns. */
     public static boolean waitForCall(CompletableFuture<?> call, Duration timeout) {
         return call.handle((_, _) -> true)
@@ -92,7 +108,8 @@ public final class HistoryStores {
         require(
                 !directory.startsWith(resolvePath(config.getDataDirectory())),
                 "directory=" + directory + " is inside data_directory");
-        return new SubprocessDirectoryStore(directory);
+        directoryStores.add(new SubprocessDirectoryStore(directory));
+        return directoryStores.getLast();
     }
 
     private ObjectStore openBucket(HistoryStore entry) {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link DirectoryStore} whose writes run in a child process. No signal interrupts a write to a frozen file system, so
- * a thread of the replica would keep it from exiting, and from releasing its lock and its ports. The child starts with
- * the first write, and exits when its input ends.
+ * a thread of the replica would keep it from exiting, and from releasing its lock and its ports. The child exits when
+ * its input ends.
  */
 final class SubprocessDirectoryStore implements ObjectStore {
     /** The JVM must print nothing to the standard output, which carries the answers. */
@@ -69,15 +69,13 @@ final class SubprocessDirectoryStore implements ObjectStore {
     @Override
     public synchronized void putObject(String key, ByteString content) {
         try {
-            if (writer == null || !writer.isAlive()) {
-                writer = startWriter();
-            }
-            var output = new DataOutputStream(writer.getOutputStream());
+            Process process = getOrStartWriter();
+            var output = new DataOutputStream(process.getOutputStream());
             output.writeUTF(key);
             output.writeInt(content.size());
             content.writeTo(output);
             output.flush();
-            String error = new DataInputStream(writer.getInputStream()).readUTF();
+            String error = new DataInputStream(process.getInputStream()).readUTF();
             if (!error.isEmpty()) {
                 throw new StoreException(error);
             }
@@ -100,7 +98,14 @@ final class SubprocessDirectoryStore implements ObjectStore {
         return reader.getLocation();
     }
 
-    Process startWriter() throws IOException {
+    synchronized Process getOrStartWriter() throws IOException {
+        if (writer == null || !writer.isAlive()) {
+            writer = startWriter();
+        }
+        return writer;
+    }
+
+    private Process startWriter() throws IOException {
         var builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString());
         builder.command().addAll(JVM_OPTIONS);

@@ -65,7 +65,7 @@ class SubprocessDirectoryStoreTest {
 
     @Test
     void exitsWithoutWritingIfItsInputEndsWithinAnObject() throws Exception {
-        Process writer = new SubprocessDirectoryStore(directory).startWriter();
+        Process writer = new SubprocessDirectoryStore(directory).getOrStartWriter();
         try (var output = new DataOutputStream(writer.getOutputStream())) {
             output.writeUTF("key");
             output.writeInt(2);
