@@ -184,7 +184,7 @@ final class ContingencyRules {
                 && (round.getSettlement().isNoticeDue() || mayWithholdEffect())
                 && canCancelEffects();
         boolean mayCall = !state.getCallable().isEmpty() && canCall();
-        if (!mayStandDown && !mayCall) {
+        if (!mayStandDown && (!mayCall || expectsEveryEffect())) {
             return null;
         }
         Selection committed = round.captureSelection(round.getPledges()).get();
@@ -251,6 +251,14 @@ final class ContingencyRules {
                         .stream()
                         .anyMatch(owner -> !isFresh(owner));
         return call == null || awaitsOwners ? null : RoundEvent.newBuilder().setStandbyCalled(call);
+    }
+
+    /** Such a round still meets its target and its conditions, so it needs no solver to find that no call is due. */
+    private boolean expectsEveryEffect() {
+        return state.getSilent().isEmpty()
+                && round.getSettlement().getDeferred().isEmpty()
+                && round.getDisplaced().isEmpty()
+                && round.selectCancelled().isEmpty();
     }
 
     private boolean mayWithholdEffect() {

@@ -27,8 +27,11 @@ import java.util.function.Supplier;
 
 /** Runs a workload through a federation in virtual time. A slice arrives one block interval after it was sent. */
 final class TrafficRecorder {
-    /** The blocks of the first organization, which is the busiest. The workload's clock starts at {@code startMillis}. */
+    /** The blocks of one organization. The workload's clock starts at {@code startMillis}. */
     record Recording(List<RecordedOrganization.RecordedBlock> blocks, long startMillis) {}
+
+    /** The first organization is the busiest. */
+    private static final int RECORDED_INDEX = Integer.getInteger("recorded-index", 0);
 
     private static final long SETTLING_MILLIS = 100;
     /** Fixed, so that each recording of a workload has the same bytes. */
@@ -48,7 +51,7 @@ final class TrafficRecorder {
         this.organizationIds = organizationIds;
         for (int index = 0; index < organizationIds.size(); index++) {
             organizations.add(new RecordedOrganization(
-                    organizationIds.get(index), stores.get(index), settings, /* keepsBlocks= */ index == 0));
+                    organizationIds.get(index), stores.get(index), settings, /* keepsBlocks= */ index == RECORDED_INDEX));
         }
         requests = new RequestFactory(workload, organizationIds, clock.toEpochMillis(0), Duration.ofDays(1));
     }
@@ -63,7 +66,7 @@ final class TrafficRecorder {
         TrafficRecorder recorder = new TrafficRecorder(workload, organizationIds, stores, settings);
         recorder.provision();
         recorder.submitPledges(blockInterval.toNanos());
-        return new Recording(recorder.organizations.getFirst().getBlocks(), recorder.clock.toEpochMillis(0));
+        return new Recording(recorder.organizations.get(RECORDED_INDEX).getBlocks(), recorder.clock.toEpochMillis(0));
     }
 
     /** Returns the recording in {@code file}. If there is no such file, it first writes that of {@code recorder}. */
