@@ -70,6 +70,6 @@ public final class PledgeSets {
     }
 
     public static BitSet decode(ByteString bytes) {
-        return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
+        return bytes.isEmpty() ? new BitSet(0) : BitSet.valueOf(bytes.asReadOnlyByteBuffer());
     }
 }

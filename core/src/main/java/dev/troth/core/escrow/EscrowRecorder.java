@@ -142,7 +142,11 @@ final class EscrowRecorder {
         List<OwnPledge> delayedDeclines = List.of();
         WarningState previousWarnings = round.getWarningState();
         boolean wasWarningOutdated = round.isWarningOutdated();
+        boolean appliesOutcome = false;
+        boolean hasAbandonmentWithoutOutcome = false;
         for (ParticipationEvent event : decision.participationEvents()) {
+            appliesOutcome |= event.hasOutcomeApplied();
+            hasAbandonmentWithoutOutcome |= event.getWithoutOutcome();
             if (event.hasClosingObserved() || event.hasOutcomeApplied()) {
                 delayedDeclines = EscrowMessages.listDelayedDeclines(round, log.getRules());
             }
@@ -170,12 +174,10 @@ final class EscrowRecorder {
                                 && mayHaveLostDependents(round, change.pledge()))) {
             declinedRounds.add(round);
         }
-        if (round.getOutcome() != null
-                && decision.participationEvents().stream().anyMatch(ParticipationEvent::getWithoutOutcome)) {
+        if (round.getOutcome() != null && hasAbandonmentWithoutOutcome) {
             declinedRounds.add(round);
         }
-        if (!round.getAbandonedBy().isEmpty()
-                && decision.participationEvents().stream().anyMatch(ParticipationEvent::hasOutcomeApplied)) {
+        if (!round.getAbandonedBy().isEmpty() && appliesOutcome) {
             output.warnings().addAll(round.getWarningState().listChanges(round, WarningState.NONE, log));
         }
         if (round.getTerms().getStandbyKw() != 0) {

@@ -11,8 +11,8 @@ import dev.troth.proto.GrantRequest;
 import dev.troth.proto.GrantRequested;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,9 +79,11 @@ final class GrantDecisions {
     static List<GrantChange> decideOutcome(
             RoundPledges round, List<OwnPledge> pledges, List<PledgeEvent.Resolved> resolutions)
             throws InvalidMessageException {
-        List<Usage> usages = round.listGrants().stream().map(Usage::new).toList();
-        Map<Integer, Usage> usageByResource = new HashMap<>();
-        usages.forEach(usage -> usageByResource.put(usage.grant.resource.getNumber(), usage));
+        List<Grant> grants = round.listGrants();
+        Map<Integer, Usage> usageByResource = grants.isEmpty() ? Map.of() : new LinkedHashMap<>();
+        for (Grant grant : grants) {
+            usageByResource.put(grant.resource.getNumber(), new Usage(grant));
+        }
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);
             PledgeEvent.Resolved resolution = resolutions.get(position);
@@ -99,7 +101,9 @@ final class GrantDecisions {
             usage.committedKw += committedKw;
             usage.declinedKw += pledge.isDeclined() ? committedKw : 0;
         }
-        return usages.stream().map(GrantDecisions::endGrant).toList();
+        List<GrantChange> changes = new ArrayList<>(grants.size());
+        usageByResource.forEach((_, usage) -> changes.add(endGrant(usage)));
+        return changes;
     }
 
     /** Returns the numbers of the resources of which the home has ever accepted a shared pledge. */

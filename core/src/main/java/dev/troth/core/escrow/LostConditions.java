@@ -33,6 +33,9 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             long totalKw,
             ConditionInputs inputs,
             Predicate<OwnPledge> isDeclined) {
+        if (!mayHaveLosses(round, accepted, isDeclined)) {
+            return new LostConditions(new BitSet(0), totalKw);
+        }
         if (round.getTerms().getStandbyKw() == 0) {
             return solve(round, accepted, committedKw, totalKw, inputs, isDeclined);
         }
@@ -58,6 +61,16 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
                 && !pledge.isWithdrawn()
                 && pledge.hasOptions()
                 && pledge.getTerms().getStandby();
+    }
+
+    private static boolean mayHaveLosses(
+            Participation round, List<OwnPledge> accepted, Predicate<OwnPledge> isDeclined) {
+        for (OwnPledge pledge : accepted) {
+            if (isDeclined.test(pledge)) {
+                return true;
+            }
+        }
+        return round.hasPeerLosses() || !round.getAbandonedWithoutOutcomeBy().isEmpty();
     }
 
     private static LostConditions solve(

@@ -1,5 +1,8 @@
 package dev.troth.core.escrow;
 
+import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
+
+import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.proto.ParticipationEvent;
 import java.util.List;
 
@@ -18,5 +21,15 @@ record MessageDecision(
 
     static MessageDecision changePledges(List<PledgeChange> changes) {
         return new MessageDecision(List.of(), changes);
+    }
+
+    boolean commitsOrRetainsPledge() {
+        for (PledgeChange change : pledgeChanges) {
+            if (change.event() instanceof PledgeEvent.Resolved resolved
+                    && (resolved.committedKw() > 0 || resolved.disposition() == DISPOSITION_STANDBY)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

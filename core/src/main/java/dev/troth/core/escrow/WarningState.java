@@ -20,10 +20,10 @@ import dev.troth.proto.WarningReason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,11 +93,12 @@ record WarningState(
 
     /** Returns the entries that are in force for the effects that a call has just issued. */
     List<IssuedWarning> listForCall(Participation round, List<PledgeChange> changes, EventLog log) {
-        Set<String> calledNames = changes.stream()
-                .filter(change -> change.event() instanceof PledgeEvent.Issued
-                        && change.pledge().isSet(PledgeField.RETAINED))
-                .map(change -> change.pledge().getName())
-                .collect(Collectors.toSet());
+        Set<String> calledNames = new HashSet<>();
+        for (PledgeChange change : changes) {
+            if (change.event() instanceof PledgeEvent.Issued && change.pledge().isSet(PledgeField.RETAINED)) {
+                calledNames.add(change.pledge().getName());
+            }
+        }
         return calledNames.isEmpty()
                 ? List.of()
                 : listChanges(round, NONE, log).stream()

@@ -51,7 +51,10 @@ final class TrafficRecorder {
         this.organizationIds = organizationIds;
         for (int index = 0; index < organizationIds.size(); index++) {
             organizations.add(new RecordedOrganization(
-                    organizationIds.get(index), stores.get(index), settings, /* keepsBlocks= */ index == RECORDED_INDEX));
+                    organizationIds.get(index),
+                    stores.get(index),
+                    settings,
+                    /* keepsBlocks= */ index == RECORDED_INDEX));
         }
         requests = new RequestFactory(workload, organizationIds, clock.toEpochMillis(0), Duration.ofDays(1));
     }
