@@ -29,6 +29,8 @@
 [standby-search-beside-an-unsupportive-effect](standby-search-beside-an-unsupportive-effect.md),
 [standby-search-with-total-conditions](standby-search-with-total-conditions.md), [standby-wait-passes-the-start](standby-wait-passes-the-start.md)
 
+- [market-day](market-day.md): a solver outside the fold clears 96 intervals, and the fold verifies its selection and lower bound. Lists the wiring that remains.
+
 ## Resources and escrow
 
 [admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md), [departure-waits-for-uncommitted-window](departure-waits-for-uncommitted-window.md),

@@ -30,6 +30,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.troth</groupId>
+      <artifactId>troth-solver</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <properties>

@@ -28,6 +28,7 @@ class ArchitectureTest {
             "ledger",
             "checker",
             "core",
+            "solver",
             "audit",
             "node",
             "client",

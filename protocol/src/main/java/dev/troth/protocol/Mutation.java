@@ -41,6 +41,16 @@ public enum Mutation {
     COMMIT_WITHOUT_MAJORITY,
     /** A home counts a report that crossed its later request. */
     CROSSED_REPORT_COUNTED,
+    /** A day's lower bound allows each group one member, whatever its max_count. */
+    DAY_BOUND_CALLS_ONE_MEMBER,
+    /** A day's lower bound requires the target although the round prices a shortfall. */
+    DAY_BOUND_IGNORES_SHORTFALL,
+    /** A day's lower bound omits the pledges that the home has excluded. */
+    DAY_BOUND_OMITS_EXCLUDED,
+    /** A condition is checked only in the first interval of its pledge. */
+    DAY_CONDITION_CHECKED_ONCE,
+    /** A day's lower bound treats a required pledge under any_of as a link. */
+    DAY_OPTIONAL_LINK_PRICED,
     /** A decline before the outcome releases the capacity of a firm pledge. */
     DECLINED_CAPACITY_RELEASED,
     /** The granted kW of a declined pledge become free when the grant falls. */

@@ -27,7 +27,7 @@ public final class Explainer {
         members.addKw(index, graph.getPledgedKw(index) - members.getCalledKw(index));
         Condition leaf = Conditions.findFalseLeaf(
                 terms.getCondition(), candidate -> getValue(candidate) >= graph.getThreshold(candidate));
-        String reason = leaf == null ? "" : describeLeaf(leaf);
+        String reason = leaf == null ? "" : describeLeaf(leaf, getValue(leaf), graph.getThreshold(leaf));
         members.rollBack();
         return reason;
     }
@@ -36,9 +36,9 @@ public final class Explainer {
         return members.getCounterValue(graph.getCounter(leaf));
     }
 
-    private String describeLeaf(Condition leaf) {
-        long threshold = graph.getThreshold(leaf);
-        String comparison = ": " + getValue(leaf) + " of " + threshold;
+    /** Describes a leaf whose {@code value} is below its {@code threshold}. */
+    public static String describeLeaf(Condition leaf, long value, long threshold) {
+        String comparison = ": " + value + " of " + threshold;
         // It omits the amount that does hold, which is another agent's.
         String amount = threshold > 1 ? " with " + threshold + " kW" : "";
         return switch (leaf.getKindCase()) {

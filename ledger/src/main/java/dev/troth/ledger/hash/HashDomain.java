@@ -17,6 +17,7 @@ public enum HashDomain {
     ROUND_LOG(0x0C),
     ROUND_OUTCOME(0x0D),
     ROUND_SALT(0x0E),
+    DAY_CANDIDATES(0x20),
     STATE_ENTRY(0x0F),
     STATE_SUM(0x10),
     NUMBERED_BATCH_SEED(0x11),
