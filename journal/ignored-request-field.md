@@ -27,3 +27,5 @@ rolled back between the status and the request is not noticed.
 **Tests.** `UnknownFieldTest`, `FieldSupportTest`, and `RequestFieldsTest`, which pins the requests of 0.4.0 and fails for a new field without a guard.
 
 **Cost** (argued). One status request for each client that uses such a field, or one for each call before the activation. One pass by reflection over each unary gRPC request.
+
+**In release 0.6.0** the clients need replicas of 0.5.0, which refuse every unknown field themselves. The client's check and its two tests were deleted.

@@ -144,3 +144,19 @@ Otherwise both SDKs refused the group without the advice: Java gave it only for 
 Any attestation that does not count now causes the advice.
 
 **Tests.** `TrustTest.namesItsStoredHistoryIfTheOrganizationHasPassedTheLostEpoch`, its counterpart in `test_membership.py`, and `RemovedReplicaTest`.
+
+## Two unsafe defaults, removed in release 0.6.0
+
+**A replica without proofs counted as attesting** if the federation file named a rules version before 4. That file never changes, so the allowance for release 0.3.0 was permanent.
+Now only a signature counts.
+
+**An unwritable state directory only logged a warning,** and the next process accepted old key sets. Three places to fail were considered:
+
+| Fail | Problem |
+| --- | --- |
+| In the constructor | A runner that restarts on a disk that has become read-only would never stop its device |
+| Only when an epoch end must be stored | Every misconfigured agent fails together, months later, at the first key rotation |
+| In each call (chosen) | None found. The first call shows the fault, and a runner treats it as a refused feed |
+
+The first call checks the permission and writes no byte, so a full disk fails no client until an epoch ends. A verified epoch end that cannot be written still applies in
+memory. Calls fail until a retry has stored it. The code is `PERMISSION_DENIED`, because a runner reads `INVALID_STATE` as a decline and `INVALID_ARGUMENT` as a refused cursor.

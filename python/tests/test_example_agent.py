@@ -352,14 +352,6 @@ class ExampleAgentTest(unittest.TestCase):
         self.assertEqual(self.actions, ["ACKNOWLEDGED own:a", "schedule own:a"])
         self.assertEqual([call.args[2] for call in agent.logger.warning.call_args_list], reasons)
 
-    def test_keeps_cursor_at_replica_that_refuses_include_warnings(self) -> None:
-        self.cursor_file.write_text("1")
-        refusal = ApiError("INVALID_ARGUMENT", "unknown parameter 'include_warnings'", retryable=False)
-        self.run_agent([refusal, create_page("2"), END_OF_SCRIPT])
-        polls = self.client.list_effects.call_args_list[1:]  # The first call lists the active effects.
-        calls = [(call.args[1], call.kwargs.get("include_warnings")) for call in polls]
-        self.assertEqual(calls, [("1", True), ("1", None), ("2", True)])
-
     def test_acts_on_each_kind_of_notice(self) -> None:
         notices = [
             create_notice("a", "DECLINED"),

@@ -94,15 +94,15 @@ class MembershipTest(unittest.TestCase):
             connection.connect.side_effect = ConnectionRefusedError
         return connection
 
-    def create_client(self, *indexes: int, rules_version: int = 3, timeout: float = 30) -> Client:
+    def create_client(self, *indexes: int, timeout: float = 30, **options: Any) -> Client:
         members = [
             {"id": f"replica-{index}", "public_key": encode_base64(PUBLIC_KEYS[index]), "url": URLS[index]}
             for index in range(3)
         ]
         organization = {"id": "org-01", "key_set": {"members": members}}
-        federation = Federation({"id": "grid", "rules_version": rules_version, "organizations": [organization]})
+        federation = Federation({"id": "grid", "rules_version": 3, "organizations": [organization]})
         urls = [URLS[index] for index in indexes]
-        return Client(federation, "org-01", "secret", urls=urls, timeout=timeout, failover_timeout=3600)
+        return Client(federation, "org-01", "secret", urls=urls, timeout=timeout, failover_timeout=3600, **options)
 
     def test_sends_no_token_to_removed_replica(self) -> None:
         behaviors: dict[str, ProofHandler] = {
@@ -190,11 +190,22 @@ class MembershipTest(unittest.TestCase):
             self.create_client(1).get_resource("battery")
         self.assertEqual(json.loads(path.read_text()), certify_replacement())
 
-    def test_works_without_writable_state_directory(self) -> None:
+    def test_sends_no_token_without_writable_state_directory_unless_opted_out(self) -> None:
         (self.state_home / "troth").touch()
-        with self.assertLogs("troth", "WARNING"):
-            self.create_client(0, 1).get_resource("battery")
+        self.handlers = [serve_proof(0, 0, 1)] * 3
+        with self.assertRaisesRegex(ApiError, "PERMISSION_DENIED.*cannot store the key history.*allow_unwritable"):
+            self.create_client(1).put_resource("battery", {})
+        self.assertEqual(self.token_receivers, [])
+        self.create_client(1, allow_unwritable_state=True).get_resource("battery")
         self.assertEqual(self.token_receivers, [1])
+
+    def test_sends_no_token_until_epoch_end_is_stored(self) -> None:
+        client = self.create_client(1)
+        with mock.patch("os.fsync", side_effect=OSError("no space left on device")), self.assertLogs("troth"):
+            self.assertRaisesRegex(ApiError, "no space left", client.get_resource, "battery")
+        self.assertEqual(self.token_receivers, [])
+        client.get_resource("battery")
+        self.assertEqual([path.name for path in self.state_home.rglob("*.*")], ["0.json"])
 
     def test_learns_of_removal_after_30_seconds_and_never_forgets_it(self) -> None:
         client = self.create_client(0)
@@ -206,8 +217,7 @@ class MembershipTest(unittest.TestCase):
             self.assertRaisesRegex(ApiError, "has been removed", client.get_resource, "battery")
         self.assertEqual(self.token_receivers, [0])
 
-    def test_counts_earlier_release_only_if_it_can_run_the_federation(self) -> None:
+    def test_counts_no_replica_that_serves_no_proof(self) -> None:
         self.handlers = [None, serve_proof(0, 1), mock.Mock(side_effect=ConnectionRefusedError)]
-        self.assertRaisesRegex(ApiError, "only 1 of", self.create_client(0, rules_version=4).get_resource, "battery")
-        self.create_client(0).get_resource("battery")
-        self.assertEqual(self.token_receivers, [0])
+        self.assertRaisesRegex(ApiError, "only 1 of.*no membership proof", self.create_client(0).get_resource, "b")
+        self.assertEqual(self.token_receivers, [])

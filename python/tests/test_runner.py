@@ -1,5 +1,6 @@
 """The runner's threads and its real file, against a mock client. The scenario files cover its decisions."""
 
+import json
 import tempfile
 import threading
 import unittest
@@ -7,6 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 from troth import ApiError, Client, Device, EffectFeed, EffectRunner
+from troth._runner_host import RunnerHost
 
 WINDOW = {"start": "2000-01-01T00:00:00Z", "end": "2999-01-01T00:00:00Z"}
 EFFECT = {"id": "own:p", "round_id": "home:round", "resource": "own:battery", "window": WINDOW}
@@ -74,6 +76,24 @@ class RunnerTest(unittest.TestCase):
         readers[0].join()
         self.client.respond_to_effect.assert_not_called()
         self.assertFalse(self.cursor_file.exists())
+
+    def test_follows_its_schedule_while_no_thread_can_start(self):
+        effect = {**EFFECT, "window": {"start": "1970-01-01T00:00:00Z", "end": "1970-01-01T00:01:00Z"}}
+        self.cursor_file.write_text(f"1\neffect SCHEDULED 60000 instance= reason= {json.dumps(effect)}")
+        clock = mock.Mock(return_value=0)
+        self.enterContext(mock.patch.multiple(RunnerHost, get_wall_millis=clock, get_monotonic_millis=clock))
+        self.enterContext(mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")))
+
+        def advance_clock(_condition, _timeout):
+            clock.return_value += 1_000
+            if clock.return_value > 61_000:
+                raise KeyboardInterrupt
+
+        self.enterContext(mock.patch("threading.Condition.wait", advance_clock))
+        with self.assertLogs("troth", "ERROR"), self.assertRaises(KeyboardInterrupt):
+            self.create_runner().run()
+        callbacks = [call[0] for call in self.device.method_calls]
+        self.assertEqual(callbacks, ["on_scheduled", "on_start", "on_resume", "on_warning", "on_stop"])
 
     def test_logs_warning_that_no_callback_handles(self):
         self.client.list_effects.return_value = create_page("1", warnings=[WARNING])

@@ -25,6 +25,8 @@ class KeyHistoryStore:
         fingerprint = hashlib.sha256(names + b"".join(history.key_set.public_keys)).hexdigest()
         self.directory = Path(state_directory, "key-history", fingerprint)
         self._history = history
+        self._unwritten_certificates: dict[Path, JsonObject] = {}
+        self._was_writable = False
 
     def extend_history(self) -> None:
         """Appends the stored epochs that follow the history, up to the first that is missing or does not verify."""
@@ -38,22 +40,41 @@ class KeyHistoryStore:
                 return
 
     def append_epoch_end(self, certificate: JsonObject) -> None:
-        """Verifies and stores `certificate`. A failed write is only logged, so a read-only file system works."""
+        """Verifies and stores `certificate`. After a failed write, `check_writable` repeats it."""
         path = self._get_next_path()
         self._history.append_epoch_end(certificate)
-        temporary_path = self.directory / f"{uuid.uuid4()}.tmp"
+        self._unwritten_certificates[path] = certificate
+        if failure := self.check_writable():
+            _LOGGER.warning("%s", failure)
+
+    def check_writable(self) -> str | None:
+        """Returns why a verified epoch end is still not stored, or why the next one could not be."""
         try:
-            self.directory.mkdir(parents=True, exist_ok=True)
-            try:
-                with temporary_path.open("x") as file:
-                    json.dump(certificate, file)
-                    file.flush()
-                    os.fsync(file.fileno())
-                temporary_path.replace(path)
-            finally:
-                temporary_path.unlink(missing_ok=True)
+            if not self._was_writable:
+                self.directory.parent.mkdir(parents=True, exist_ok=True)
+                existing = self.directory if self.directory.exists() else self.directory.parent
+                if not os.access(existing, os.W_OK):
+                    raise PermissionError(f"{existing} is not writable")
+                self._was_writable = True
+            for path in list(self._unwritten_certificates):
+                self._write_file(path, self._unwritten_certificates[path])
+                del self._unwritten_certificates[path]
         except OSError as error:
-            _LOGGER.warning("Cannot write %s, so the next process will not know that this epoch ended: %s", path, error)
+            risk = "a later process could send its token to a removed replica"
+            return f"cannot store the key history in {self.directory}, so {risk} ({error})"
+        return None
+
+    def _write_file(self, path: Path, certificate: JsonObject) -> None:
+        temporary_path = self.directory / f"{uuid.uuid4()}.tmp"
+        self.directory.mkdir(parents=True, exist_ok=True)
+        try:
+            with temporary_path.open("x") as file:
+                json.dump(certificate, file)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
 
     def _get_next_path(self) -> Path:
         return self.directory / f"{self._history.key_set.epoch}.json"

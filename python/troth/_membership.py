@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 from ._ed25519 import is_valid_signature
 from ._key_history_store import KeyHistoryStore
 from ._proof_json import JsonObject, get_bytes, get_object, get_objects, get_uint, require
-from .errors import VerificationError
+from .errors import ApiError, VerificationError
 from .federation import Federation, KeyHistory
 
 _VALIDITY_SECONDS = 30.0
@@ -26,14 +26,11 @@ _SERVER_WAIT_SECONDS = 0.5
 _OTHER_ADDRESSES_TIMEOUT_SECONDS = 0.3
 _PROOF_ERRORS = (OSError, http.client.HTTPException, ValueError, RecursionError, VerificationError)
 _MAX_RESPONSE_BYTES = 16 << 20
-# Every release that can execute this rules version serves membership proofs.
-_FIRST_RULES_VERSION_WITH_PROOFS = 4
 
 ConnectionFactory = Callable[[str, float], http.client.HTTPSConnection]
 
 
 class _Answer(NamedTuple):
-    replica_id: str | None
     known_epoch: int
     status: int
     body: bytes
@@ -47,12 +44,14 @@ class MembershipGuard:
         federation: Federation,
         organization_id: str,
         state_directory: str | os.PathLike[str] | None,
+        requires_store: bool,
         call_timeout: float,
         addresses: Sequence[str],
         create_connection: ConnectionFactory,
     ) -> None:
         self._history = KeyHistory(federation, organization_id)
         self._store = KeyHistoryStore(self._history, state_directory)
+        self._requires_store = requires_store
         self._addresses = addresses
         self._other_addresses_timeout = min(_OTHER_ADDRESSES_TIMEOUT_SECONDS, call_timeout / 4)
         self._last_shortfall: str | None = None
@@ -62,12 +61,19 @@ class MembershipGuard:
         self._failure_times: dict[str, float] = {}
 
     def require_member(self, address: str, server: ssl.SSLSocket, deadline: float) -> None:
-        """Raises `ConnectionError` unless `server`, which is connected to `address`, may get a token."""
+        """Raises `ConnectionError` unless `server`, which is connected to `address`, may get a token.
+
+        Raises `ApiError` if the key history cannot be stored.
+        """
         if not self._lock.acquire(timeout=max(0, min(deadline - time.monotonic(), threading.TIMEOUT_MAX))):
             raise ConnectionError("the token was not sent, because the membership proof is late")
         try:
             shortfall = self._renew_confirmation(address, deadline) if time.monotonic() >= self._valid_until else None
             self._last_shortfall = shortfall
+            if self._requires_store and (failure := self._store.check_writable()):
+                advice = "make that directory writable, set XDG_STATE_HOME or state_directory, or opt out with"
+                message = f"the request was not sent: {failure}; {advice} allow_unwritable_state=True"
+                raise ApiError("PERMISSION_DENIED", message, retryable=False)
             replica_id = _read_replica_id(server, self._history.organization_id)
             if replica_id in self._history.former_member_ids:
                 raise ConnectionError(f"the token was not sent, because {replica_id} has been removed")
@@ -141,18 +147,15 @@ class MembershipGuard:
         """Changes no state, so it needs no lock."""
         with closing(self._create_connection(address, timeout)) as connection:
             connection.connect()
-            replica_id = _read_replica_id(connection.sock, self._history.organization_id)
             connect_timeout = cast(float, connection.sock.gettimeout())
             connection.sock.settimeout(min(timeout, connect_timeout + _SERVER_WAIT_SECONDS))
             connection.request("GET", f"/v1/membership?nonce={nonce}&known_epoch={known_epoch}")
             response = connection.getresponse()
-            return _Answer(replica_id, known_epoch, response.status, response.read(_MAX_RESPONSE_BYTES))
+            return _Answer(known_epoch, response.status, response.read(_MAX_RESPONSE_BYTES))
 
     def _count_answer(self, answer: _Answer, tally: "_AttestationTally") -> str:
         """Adds `answer` to `tally` and to the key history, and returns its description."""
-        if answer.status == 404:
-            tally.add_earlier_release(answer.replica_id)
-            return "its release serves no membership proof"
+        require(answer.status != 404, "it serves no membership proof, as a replica before release 0.4.0")
         require(answer.status == 200, f"HTTP {answer.status}")
         proof = json.loads(answer.body)
         require(isinstance(proof, dict), "the response is not a JSON object")
@@ -172,7 +175,6 @@ class _AttestationTally:
         self.nonce = secrets.token_hex(16)
         self._history = history
         self._attestations: set[tuple[int, int, bytes]] = set()
-        self._earlier_release_ids: set[str | None] = set()
 
     def add_attestations(self, attestations: Sequence[JsonObject]) -> None:
         require(len(attestations) <= 5, f"the response has {len(attestations)} attestations, expected at most 5")
@@ -181,14 +183,8 @@ class _AttestationTally:
             index = get_uint(signature, "member_index", 32)
             self._attestations.add((get_uint(attestation, "epoch", 64), index, get_bytes(signature, "signature")))
 
-    def add_earlier_release(self, replica_id: str | None) -> None:
-        """Records that the holder of the TLS key of `replica_id` serves no proof, which counts as its attestation."""
-        if self._history.federation.rules_version < _FIRST_RULES_VERSION_WITH_PROOFS:
-            self._earlier_release_ids.add(replica_id)
-
     def count_members(self) -> int:
-        member_ids = self._history.key_set.member_ids
-        return len(self._find_signer_ids() | self._earlier_release_ids.intersection(member_ids))
+        return len(self._find_signer_ids())
 
     def has_majority(self) -> bool:
         return self.count_members() > len(self._history.key_set.member_ids) // 2

@@ -1,16 +1,17 @@
-"""The clocks and the cursor file of an `EffectRunner`."""
+"""The clocks, the background tasks and the cursor file of an `EffectRunner`."""
 
 import os
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from queue import SimpleQueue
 
 
 class RunnerHost:
     def __init__(self, cursor_file: Path) -> None:
         self._cursor_file = Path(cursor_file)
+        self._background_tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
 
     def get_wall_millis(self) -> int:
         return time.time_ns() // 1_000_000
@@ -22,7 +23,12 @@ class RunnerHost:
         time.sleep(millis / 1000)
 
     def run_in_background(self, task: Callable[[], None]) -> None:
-        threading.Thread(target=task, name="troth-schedule-writer", daemon=True).start()
+        """Queues `task` for `run_background_task`. It starts no thread, which could fail."""
+        self._background_tasks.put(task)
+
+    def run_background_task(self) -> None:
+        """Waits for one task, and runs it."""
+        self._background_tasks.get()()
 
     def read_file(self) -> str:
         return self._cursor_file.read_text("utf-8", "replace") if self._cursor_file.exists() else ""

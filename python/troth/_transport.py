@@ -119,6 +119,10 @@ class Transport:
                     status, body = response.status, response.read()
             except (OSError, http.client.HTTPException) as error:
                 last_failure = f"{address}: {error!r}"
+            except ApiError as error:
+                if has_earlier_attempt:
+                    raise UnknownResultError(f"an earlier attempt may execute, but the last got {error}") from error
+                raise
             else:
                 document = _parse_object(body)
                 if status in (200, 202) and request.result_key in document:

@@ -70,7 +70,9 @@ class Client:
     token to a removed replica too. Use it only with the URL of a known member. See journal/sdk-trust-anchors.md.
 
     The client stores its organization's key history in `state_directory`, so that it still knows a removed replica
-    after a restart. The default is `$XDG_STATE_HOME/troth`, or else `~/.local/state/troth`.
+    after a restart. The default is `$XDG_STATE_HOME/troth`, or else `~/.local/state/troth`. If it cannot, each call
+    raises PERMISSION_DENIED. `allow_unwritable_state=True` lifts that, and lets the next process send its token to a
+    removed replica. Use it only if the organization replaces its CA at each removal.
     """
 
     def __init__(
@@ -84,6 +86,7 @@ class Client:
         failover_timeout: float = 1.0,
         check_membership: bool = True,
         state_directory: str | os.PathLike[str] | None = None,
+        allow_unwritable_state: bool = False,
     ) -> None:
         if not isinstance(federation, Federation):
             raise TypeError(f"federation must come from Federation.load(path), but is a {type(federation).__name__}")
@@ -92,7 +95,7 @@ class Client:
         ssl_context = ssl.create_default_context(cadata=federation.get_ca_certificate(organization_id))
         urls = federation.get_urls(organization_id) if urls is None else urls
         create_guard = (
-            partial(MembershipGuard, federation, organization_id, state_directory, timeout)
+            partial(MembershipGuard, federation, organization_id, state_directory, not allow_unwritable_state, timeout)
             if check_membership
             else None
         )
@@ -267,7 +270,7 @@ class Client:
         if include_warnings is not None:
             flags["include_warnings"] = "true" if include_warnings else "false"
         target = _build_target("effects", resource=resource, after=after, **flags)
-        return cast(EffectPage, {"notices": [], **self._send_request(Request("GET", target, "effects"), wait)})
+        return cast(EffectPage, self._send_request(Request("GET", target, "effects"), wait))
 
     def respond_to_effect(
         self,

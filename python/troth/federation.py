@@ -52,7 +52,6 @@ class Federation:
 
     def __init__(self, document: JsonObject) -> None:
         self.id = get_string(document, "id")
-        self.rules_version = get_uint(document, "rules_version", 32) or 1
         self._organizations = {get_string(entry, "id"): entry for entry in get_objects(document, "organizations")}
 
     @classmethod

@@ -4,8 +4,7 @@ import logging
 from collections.abc import Callable
 
 from .client import Client
-from .errors import ApiError
-from .models import Effect, EffectNotice, EffectPage, EffectWarning, RoundFilter, RoundUpdate, RoundUpdatePage
+from .models import Effect, EffectNotice, EffectWarning, RoundFilter, RoundUpdate, RoundUpdatePage
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +40,7 @@ class EffectFeed:
         INVALID_STATE if it has been declined since. If the request or a callback raises, `cursor` is unchanged.
         Without `on_warning`, each warning is logged. Returns whether more entries are ready.
         """
-        page = self._fetch_page(wait)
+        page = self._client.list_effects(self._resource, self.cursor, wait, include_warnings=True)
         declined_ids = {notice["effect_id"] for notice in page["notices"] if notice["reason"] == "DECLINED"}
         for effect in page["effects"]:
             if effect["id"] not in declined_ids:
@@ -52,16 +51,6 @@ class EffectFeed:
             (on_warning or log_warning)(warning)
         self.cursor = page["next_cursor"]
         return page.get("has_more", False)
-
-    def _fetch_page(self, wait: float) -> EffectPage:
-        try:
-            # Release 0.4.0 returns warnings only on request.
-            return self._client.list_effects(self._resource, self.cursor, wait, include_warnings=True)
-        except ApiError as error:
-            # Release 0.3.0 refuses include_warnings. No warning exists while a member runs it.
-            if error.code == "INVALID_ARGUMENT" and "include_warnings" in error.message:
-                return self._client.list_effects(self._resource, self.cursor, wait)
-            raise
 
 
 class RoundFeed:

@@ -1,16 +1,18 @@
 """Delivers the effects of one resource through start and stop callbacks."""
 
 import re
-import threading
 from pathlib import Path
 
 from ._reader import EffectReader
 from ._runner_host import RunnerHost
+from ._runner_thread import RunnerThread
 from ._schedule import EffectSchedule
 from .client import Client
 from .device import Device
 
 __all__ = ["Device", "EffectRunner"]
+
+_OUT_OF_MEMORY_RETRY_MILLIS = 100
 
 
 class EffectRunner:
@@ -39,25 +41,28 @@ class EffectRunner:
         """
         schedule = EffectSchedule(self._host, self._resource_id, self._instance, self._device)
         reader = EffectReader(self._client, self._host, schedule, self._resource_id, self._instance, self._device)
-        exits: list[BaseException] = []
-
-        def run_reader() -> None:
-            try:
-                while True:
-                    reader.run_step()
-            except BaseException as error:  # noqa: BLE001 (run raises it, unless it has ended)
-                with schedule.lock:
-                    exits.append(error)
-                    schedule.lock.notify_all()
-
+        threads = [
+            RunnerThread(self._host, schedule, "troth-effects", reader.run_step),
+            RunnerThread(self._host, schedule, "troth-schedule-writer", self._host.run_background_task),
+        ]
         try:
-            threading.Thread(target=run_reader, name="troth-effects", daemon=True).start()
             with schedule.lock:
-                while not exits:
-                    delay_millis = schedule.run_timers()
-                    if failure := schedule.find_final_failure():
-                        raise failure
-                    schedule.lock.wait(delay_millis / 1000)
-                raise exits[0]
+                while True:
+                    schedule.lock.wait(_run_timers(schedule, threads) / 1000)
         finally:
             schedule.close()
+            # Wakes the writer, which then finds the schedule closed.
+            self._host.run_in_background(lambda: None)
+
+
+def _run_timers(schedule: EffectSchedule, threads: list[RunnerThread]) -> int:
+    """Returns the milliseconds until the next call is due."""
+    try:
+        for thread in threads:
+            thread.ensure_started()
+        delay_millis = schedule.run_timers()
+    except MemoryError:  # Logging would allocate.
+        return _OUT_OF_MEMORY_RETRY_MILLIS
+    if failure := schedule.find_final_failure():
+        raise failure
+    return delay_millis

@@ -27,6 +27,9 @@ final class CallErrors {
         if (serverError != null) {
             return serverError;
         }
+        if (status.getCause() instanceof ApiException localRefusal) {
+            return localRefusal.getError();
+        }
         Throwable cause = status.getCause();
         while (cause != null && cause.getCause() != null) {
             cause = cause.getCause();

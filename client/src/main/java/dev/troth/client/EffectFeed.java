@@ -110,7 +110,6 @@ public final class EffectFeed {
                 .setStale(stale)
                 .setResource(resourceId)
                 .setWaitMillis(wait.toMillis())
-                // Release 0.4.0 returns warnings only on request.
                 .setIncludeWarnings(true)
                 .build());
     }

@@ -8,9 +8,9 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Pledge;
 import dev.troth.protocol.Identifiers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Delivers the effects of one resource: it verifies and acknowledges each, starts and stops it on time, and obeys notices.
@@ -47,6 +47,8 @@ public final class EffectRunner {
         }
     }
 
+    private static final long OUT_OF_MEMORY_RETRY_MILLIS = 100;
+
     private final EffectReader.Api api;
     private final String resourceId;
     private final RunnerHost host;
@@ -62,53 +64,59 @@ public final class EffectRunner {
                         request -> await(client.getPledge(request)),
                         request -> await(client.respondToEffect(request))),
                 resourceId,
-                cursorFile,
+                new RunnerHost(cursorFile),
                 instance,
                 device);
     }
 
-    EffectRunner(EffectReader.Api api, String resourceId, Path cursorFile, String instance, Device device) {
+    EffectRunner(EffectReader.Api api, String resourceId, RunnerHost host, String instance, Device device) {
         if (!instance.isEmpty() && !Identifiers.isValidName(instance)) {
             throw new IllegalArgumentException("instance=" + instance + " must be empty or match [A-Za-z0-9._-]{1,64}");
         }
         this.api = api;
         this.resourceId = resourceId;
-        this.host = new RunnerHost(cursorFile);
+        this.host = host;
         this.instance = instance;
         this.device = device;
     }
 
     /**
-     * Runs the timers on this thread. It throws a refusal of the feed, or an exception of a callback, only when no effect
-     * remains to start or stop. An interrupt or an {@link Error} ends it at once, and stops no effect.
+     * Runs the timers on this thread. It throws a refusal of the feed, or what a callback has thrown, only when no effect
+     * remains to start or stop. An interrupt ends it at once, and stops no effect.
      */
     public void run() throws InterruptedException {
         var schedule = new EffectSchedule(host, resourceId, instance, device);
         var reader = new EffectReader(api, host, schedule, resourceId, instance, device);
-        var readerError = new AtomicReference<Throwable>();
+        List<RunnerThread> threads = List.of(
+                new RunnerThread(host, schedule, "troth-effects", reader::runStep),
+                new RunnerThread(host, schedule, "troth-schedule-writer", host::runBackgroundTask));
         try {
-            Thread.ofPlatform()
-                    .daemon()
-                    .name("troth-effects")
-                    .uncaughtExceptionHandler((thread, e) -> readerError.set(e))
-                    .start(() -> {
-                        while (true) {
-                            reader.runStep();
-                        }
-                    });
             synchronized (schedule) {
-                while (readerError.get() == null) {
-                    long delayMillis = schedule.runTimers();
-                    RuntimeException failure = schedule.findFinalFailure();
-                    if (failure != null) {
-                        throw failure;
-                    }
-                    schedule.wait(delayMillis);
+                while (true) {
+                    schedule.wait(runTimers(schedule, threads));
                 }
             }
-            throw new IllegalStateException(readerError.get());
         } finally {
             schedule.close();
+            // Wakes the writer, which then finds the schedule closed.
+            host.runInBackground(() -> {});
         }
+    }
+
+    /** Returns the milliseconds until the next call is due. */
+    private static long runTimers(EffectSchedule schedule, List<RunnerThread> threads) {
+        long delayMillis;
+        try {
+            threads.forEach(RunnerThread::ensureStarted);
+            delayMillis = schedule.runTimers();
+        } catch (OutOfMemoryError e) {
+            // Logging would allocate.
+            return OUT_OF_MEMORY_RETRY_MILLIS;
+        }
+        RuntimeException failure = schedule.findFinalFailure();
+        if (failure != null) {
+            throw failure;
+        }
+        return delayMillis;
     }
 }

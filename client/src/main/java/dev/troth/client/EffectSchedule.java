@@ -422,10 +422,13 @@ final class EffectSchedule {
         try {
             callback.accept(argument);
             return true;
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
+            // An Error too: a callback that cannot start a thread throws OutOfMemoryError.
             LOGGER.log(ERROR, "a callback of the device failed for " + argument, e);
             synchronized (this) {
-                callbackFailure = callbackFailure == null ? e : callbackFailure;
+                if (callbackFailure == null) {
+                    callbackFailure = e instanceof RuntimeException failure ? failure : new IllegalStateException(e);
+                }
             }
             return false;
         }

@@ -27,11 +27,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one nonce, and no token, to one replica. If that replica is slow or has no majority, it asks the client's other URLs
@@ -81,8 +79,7 @@ final class MembershipFetch {
         this.context = context;
         String nonce = UUID.randomUUID().toString();
         var challenge = new MembershipChallenge(context.federation().getId(), context.organizationId(), nonce);
-        this.tally = new AttestationTally(
-                challenge, history, context.store(), context.federation().getRulesVersion());
+        this.tally = new AttestationTally(challenge, history, context.store());
         this.request = ProveMembershipRequest.newBuilder()
                 .setNonce(nonce)
                 .setKnownEpoch(tally.getHistory().getLatestKeySet().getEpoch())
@@ -167,26 +164,18 @@ final class MembershipFetch {
         var attempt = new Attempt(channel.getUrl());
         var call = channel.startAnonymousCall(
                 MembershipGrpc.getProveMembershipMethod(),
-                CallOptions.DEFAULT.withCallCredentials(attempt).withMaxInboundMessageSize(MAX_RESPONSE_BYTES),
+                CallOptions.DEFAULT.withMaxInboundMessageSize(MAX_RESPONSE_BYTES),
                 attempt);
         call.sendLast(request);
         var unused = result.thenRun(() -> call.cancel("the membership request has ended"));
     }
 
-    /** It is the call's credentials only to read the server's certificate. */
-    private final class Attempt extends CallCredentials implements ReplicaChannel.Listener<MembershipProof> {
+    private final class Attempt implements ReplicaChannel.Listener<MembershipProof> {
         private final String url;
-        private volatile @Nullable RequestInfo connection;
         private String description = "no response message";
 
         Attempt(String url) {
             this.url = url;
-        }
-
-        @Override
-        public void applyRequestMetadata(RequestInfo requestInfo, Executor executor, MetadataApplier applier) {
-            connection = requestInfo;
-            applier.apply(new Metadata());
         }
 
         @Override
@@ -204,9 +193,9 @@ final class MembershipFetch {
         @Override
         public void onClose(Status status, Metadata trailers) {
             synchronized (MembershipFetch.this) {
-                if (status.getCode() == Status.Code.UNIMPLEMENTED && connection != null) {
-                    tally.addEarlierRelease(context.readReplicaId(connection));
-                    descriptionsByUrl.put(url, url + ": its release serves no membership proof");
+                if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+                    descriptionsByUrl.put(
+                            url, url + ": it serves no membership proof, as a replica before release 0.4.0");
                 } else if (status.isOk()) {
                     descriptionsByUrl.put(url, url + ": " + description);
                 } else {

@@ -2,7 +2,9 @@ package dev.troth.client;
 
 import dev.troth.ledger.key.KeyHistory;
 import dev.troth.ledger.key.KeyHistoryStore;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
+import dev.troth.protocol.ApiErrors;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.Metadata;
@@ -39,6 +41,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
     private final MembershipFetch.Context context;
     private final Scheduler scheduler;
     private final Duration otherUrlsTimeout;
+    private final boolean requiresStore;
     private volatile @Nullable Confirmation confirmation;
 
     // Guarded by this.
@@ -55,6 +58,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
             String organizationId,
             KeyHistory history,
             KeyHistoryStore store,
+            boolean requiresStore,
             List<URI> urls,
             ChannelFactory factory,
             Duration callTimeout) {
@@ -62,6 +66,7 @@ final class MembershipGuard implements ReplicaChannel.Guard {
         this.scheduler = factory.getScheduler();
         this.otherUrlsTimeout = Collections.min(List.of(MAX_OTHER_URLS_TIMEOUT, callTimeout.dividedBy(4)));
         this.history = history;
+        this.requiresStore = requiresStore;
     }
 
     @Override
@@ -78,7 +83,14 @@ final class MembershipGuard implements ReplicaChannel.Guard {
     private void decideCall(
             MembershipView view, CallCredentials.RequestInfo request, CallCredentials.MetadataApplier applier) {
         String replicaId = view.formerMemberIds().isEmpty() ? "" : context.readReplicaId(request);
-        if (view.formerMemberIds().contains(replicaId)) {
+        String storeFailure = requiresStore ? context.store().checkWritable() : "";
+        if (!storeFailure.isEmpty()) {
+            applier.fail(Status.PERMISSION_DENIED.withCause(ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+                    "the request was not sent: " + storeFailure
+                            + "; make that directory writable, set XDG_STATE_HOME or setStateDirectory, or opt out with"
+                            + " allowUnwritableState() or --allow-unwritable-state")));
+        } else if (view.formerMemberIds().contains(replicaId)) {
             applier.fail(Status.UNAVAILABLE.withCause(new CertificateException("the token was not sent, because "
                     + context.organizationId() + ":" + replicaId + " has been removed")));
         } else if (!view.isConfirmed()) {

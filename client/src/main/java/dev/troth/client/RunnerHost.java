@@ -9,13 +9,16 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** The clocks and the cursor file of an {@link EffectRunner}. */
+/** The clocks, the threads and the cursor file of an {@link EffectRunner}. */
 class RunnerHost {
     private final Path cursorFile;
     private final long originNanos = System.nanoTime();
+    private final BlockingQueue<Runnable> backgroundTasks = new LinkedBlockingQueue<>();
 
     RunnerHost(Path cursorFile) {
         this.cursorFile = cursorFile.toAbsolutePath();
@@ -34,8 +37,23 @@ class RunnerHost {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
     }
 
+    /** Throws {@link OutOfMemoryError} at the process's limit on threads. */
+    void startThread(String name, Runnable task) {
+        Thread.ofPlatform().daemon().name(name).start(task);
+    }
+
+    /** Queues {@code task} for {@link #runBackgroundTask}. It starts no thread, which could fail. */
     void runInBackground(Runnable task) {
-        Thread.ofPlatform().daemon().name("troth-schedule-writer").start(task);
+        backgroundTasks.add(task);
+    }
+
+    /** Waits for one task, and runs it. */
+    void runBackgroundTask() {
+        try {
+            backgroundTasks.take().run();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("the writer of cursorFile was interrupted", e);
+        }
     }
 
     String readFile() throws IOException {

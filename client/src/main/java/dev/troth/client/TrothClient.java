@@ -91,21 +91,10 @@ public final class TrothClient implements AutoCloseable {
     private final String token;
     private final Duration timeout;
     private final Map<String, CompletableFuture<Boolean>> admissionReads = new ConcurrentHashMap<>();
-    private final FieldSupport fieldSupport;
     /** Null if receipts are not verified. */
     private final @Nullable ReceiptChecker receipts;
 
     TrothClient(ReplicaPool pool, String token, Duration timeout, @Nullable ReceiptChecker receipts) {
-        this(pool, token, timeout, receipts, new FieldSupport());
-    }
-
-    private TrothClient(
-            ReplicaPool pool,
-            String token,
-            Duration timeout,
-            @Nullable ReceiptChecker receipts,
-            FieldSupport fieldSupport) {
-        this.fieldSupport = fieldSupport;
         this.pool = pool;
         this.token = token;
         this.timeout = timeout;
@@ -127,12 +116,12 @@ public final class TrothClient implements AutoCloseable {
 
     /** Returns a client with another token that shares this one's connections. Closing either closes both. */
     public TrothClient withToken(String otherToken) {
-        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receipts, fieldSupport);
+        return new TrothClient(pool, TrothClientBuilder.requireValidToken(otherToken), timeout, receipts);
     }
 
     /** As {@link #withToken}, for a client that verifies no receipt. It can read the fields that no receipt covers. */
     public TrothClient withoutReceiptVerification() {
-        return new TrothClient(pool, token, timeout, null, fieldSupport);
+        return new TrothClient(pool, token, timeout, null);
     }
 
     /**
@@ -471,7 +460,6 @@ public final class TrothClient implements AutoCloseable {
                         .thenCompose(receipt -> verifyReceipt(checker -> checker.addAdmittedMember(id, receipt)))
                         .exceptionallyCompose(
                                 failure -> CallErrors.extractError(failure).getRetryable()
-                                                && !(failure.getCause() instanceof UnimplementedMethodException)
                                         ? CompletableFuture.failedFuture(failure)
                                         : CompletableFuture.completedFuture(false)));
         return fetch.whenComplete((ignored, failure) -> admissionReads.remove(homeId, fetch));
@@ -610,10 +598,6 @@ public final class TrothClient implements AutoCloseable {
 
     private <Q extends Message, R> CompletableFuture<R> call(
             MethodDescriptor<Q, R> method, Supplier<Q> requestSupplier, RetryingCall.Policy<R> policy) {
-        return fieldSupport.sendIfSupported(
-                requestSupplier.get(),
-                this::getStatus,
-                () -> RetryingCall.start(pool, token, method, requestSupplier, policy)
-                        .thenApply(List::getFirst));
+        return RetryingCall.start(pool, token, method, requestSupplier, policy).thenApply(List::getFirst);
     }
 }

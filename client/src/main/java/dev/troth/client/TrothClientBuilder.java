@@ -29,6 +29,7 @@ public final class TrothClientBuilder {
     private @Nullable String organizationId;
     private boolean verifiesReceipts = true;
     private boolean checksMembership = true;
+    private boolean requiresWritableState = true;
     private @Nullable Path stateDirectory;
     private Scheduler scheduler = Scheduler.SYSTEM;
     private Duration timeout = Duration.ofSeconds(30);
@@ -110,6 +111,16 @@ public final class TrothClientBuilder {
         return this;
     }
 
+    /**
+     * Lets the client work where it cannot write its state directory; otherwise each call fails with PERMISSION_DENIED. It is
+     * off by default, because the next process may then send its token to a removed replica. Use it only if the organization
+     * replaces its CA at each removal. See journal/sdk-trust-anchors.md.
+     */
+    public TrothClientBuilder allowUnwritableState() {
+        this.requiresWritableState = false;
+        return this;
+    }
+
     TrothClientBuilder setScheduler(Scheduler scheduler) {
         this.scheduler = scheduler;
         return this;
@@ -155,7 +166,8 @@ public final class TrothClientBuilder {
                 (url, eventLoop) -> ReplicaChannel.createConnection(url, sslContext, eventLoop), scheduler);
         var guard = history == null
                 ? null
-                : new MembershipGuard(federation, own.getId(), history, store, parsedUrls, factory, timeout);
+                : new MembershipGuard(
+                        federation, own.getId(), history, store, requiresWritableState, parsedUrls, factory, timeout);
         return new TrothClient(
                 new ReplicaPool(parsedUrls, factory, guard, token, failoverTimeout),
                 token,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
@@ -89,6 +90,88 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
         assertThat(getCursorFile()).doesNotExist();
     }
 
+    @Test
+    void followsItsScheduleWhileNoThreadCanStart() throws Exception {
+        assertStopsStoredEffect(new AcceleratedHost() {
+            @Override
+            void startThread(String name, Runnable task) {
+                throw new OutOfMemoryError("unable to create native thread");
+            }
+        });
+    }
+
+    @Test
+    void followsItsScheduleAfterErrorsOfTheReaderAndOfACallback() throws Exception {
+        assertStopsStoredEffect(new AcceleratedHost());
+    }
+
+    /** The reader and the warning's callback throw an {@link Error}. That warning also causes a write. */
+    private void assertStopsStoredEffect(AcceleratedHost host) throws Exception {
+        log.issueEffect("own:p", 1, AcceleratedHost.WINDOW_END_MILLIS, 1);
+        var state = new ScheduleState("");
+        state.cursor = "own:1";
+        state.entries.put(
+                "own:p",
+                new ScheduleState.Entry(
+                        log.effects.getFirst(), ScheduleState.Phase.SCHEDULED, AcceleratedHost.WINDOW_END_MILLIS, ""));
+        Files.writeString(getCursorFile(), state.formatText());
+        var api = new EffectReader.Api(
+                () -> {
+                    throw new OutOfMemoryError("reader");
+                },
+                _ -> {
+                    throw new OutOfMemoryError("reader");
+                },
+                null,
+                null);
+        var device = new EffectRunner.Device() {
+            @Override
+            public void onStart(Effect effect) {
+                host.nowMillis = 20_000;
+            }
+
+            @Override
+            public void onWarning(EffectWarning warning) {
+                host.nowMillis = AcceleratedHost.WINDOW_END_MILLIS;
+                throw new OutOfMemoryError("callback");
+            }
+
+            @Override
+            public void onStop(String effectId) {
+                stoppedIds.add(effectId);
+            }
+        };
+
+        assertThatThrownBy(new EffectRunner(api, RESOURCE_ID, host, "", device)::run)
+                .hasRootCauseMessage("callback");
+        assertThat(stoppedIds).containsExactly("own:p");
+    }
+
+    /** Its clocks start at 0, reach the timeout of a stored effect's verification at once, and then move only when set. */
+    private class AcceleratedHost extends RunnerHost {
+        static final long WINDOW_END_MILLIS = 60_000;
+
+        volatile long nowMillis;
+
+        AcceleratedHost() {
+            super(getCursorFile());
+        }
+
+        @Override
+        long getWallMillis() {
+            return nowMillis;
+        }
+
+        @Override
+        long getMonotonicMillis() {
+            long millis = nowMillis;
+            if (millis == 0) {
+                nowMillis = 5_000;
+            }
+            return millis;
+        }
+    }
+
     /** No effect is active at its start. */
     private EffectRunner createRunner(Function<ListEffectsRequest, ListEffectsResponse> readFeed) {
         var api = new EffectReader.Api(
@@ -96,7 +179,7 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
                 request -> request.getActive() ? ListEffectsResponse.getDefaultInstance() : readFeed.apply(request),
                 request -> log.getPledge("own:" + request.getName()).build(),
                 request -> log.applyResponse(request, System.currentTimeMillis()));
-        return new EffectRunner(api, RESOURCE_ID, getCursorFile(), "", this);
+        return new EffectRunner(api, RESOURCE_ID, new RunnerHost(getCursorFile()), "", this);
     }
 
     private Path getCursorFile() {

@@ -1,5 +1,7 @@
 package dev.troth.client;
 
+import dev.troth.proto.GetAdmissionRequest;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
@@ -154,6 +156,11 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     public void submitPledge(SubmitPledgeRequest request, StreamObserver<Pledge> response) {
         receivedPledges.add(request);
         answer(response, () -> pledgeHandler.apply(request));
+    }
+
+    @Override
+    public void getAdmission(GetAdmissionRequest request, StreamObserver<Receipt> response) {
+        response.onError(toStatus(ApiErrors.create(ErrorCode.ERROR_CODE_NOT_FOUND, "not admitted")));
     }
 
     @Override

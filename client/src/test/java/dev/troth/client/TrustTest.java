@@ -51,7 +51,6 @@ class TrustTest {
     private final ManualClock clock = new ManualClock();
     private X509Bundle authority;
     private FakeReplica removed;
-    private int initialRulesVersion = 3;
 
     @TempDir
     private Path stateDirectory;
@@ -230,10 +229,42 @@ class TrustTest {
     }
 
     @Test
-    void worksWithoutAWritableStateDirectory() throws IOException {
+    void sendsNoTokenWithoutAWritableStateDirectoryUnlessOptedOut() throws IOException {
         stateDirectory = Files.createFile(stateDirectory.resolve("regular-file"));
+        IntStream.range(0, 3).forEach(index -> serveProof(index, 0, 0, 1));
 
-        assertRemovalIsDetected();
+        try (var client = newBuilder(1).disableReceiptVerification().build();
+                PledgeStream stream = client.openPledgeStream()) {
+            assertThatThrownBy(() -> await(client.submitPledge(createPledge(1))))
+                    .isNotInstanceOf(UnknownResultException.class)
+                    .hasMessageContainingAll("cannot store the key history", "regular-file", "allowUnwritableState");
+            assertThat(stream.submit(createPledge(1)).join().error().getMessage())
+                    .contains("cannot store the key history");
+        }
+        assertThat(replicas.get(1).receivedAuthorizations).isEmpty();
+        try (var client = newBuilder(1).allowUnwritableState().build()) {
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+        }
+    }
+
+    @Test
+    void sendsNoTokenUntilAnEpochEndIsStored() throws IOException {
+        assertServedBy(1);
+        Path epochFile;
+        try (Stream<Path> files = Files.walk(stateDirectory)) {
+            epochFile = files.filter(Files::isRegularFile).findFirst().orElseThrow();
+        }
+        Files.delete(epochFile);
+        Path obstacle = Files.createDirectories(epochFile.resolve("obstacle"));
+
+        try (var client = newBuilder(2).build()) {
+            assertThatThrownBy(() -> await(client.getStatus())).hasMessageContaining("cannot store the key history");
+            assertThat(replicas.get(2).receivedAuthorizations).isEmpty();
+            Files.delete(obstacle);
+            Files.delete(epochFile);
+            assertThat(await(client.getStatus()).getReady()).isTrue();
+        }
+        assertThat(epochFile).isRegularFile();
     }
 
     @Test
@@ -305,21 +336,7 @@ class TrustTest {
     }
 
     @Test
-    void worksAtEveryStepOfARollingUpgrade() {
-        IntStream.range(0, 3).forEach(this::runEarlierRelease);
-        assertServedBy(0);
-        for (int index = 0; index < 3; index++) {
-            replicas.get(index).paused = true;
-            assertServedBy((index + 1) % 3);
-            assertServedBy((index + 2) % 3);
-            serveProof(index, 0, index);
-            replicas.get(index).paused = false;
-        }
-    }
-
-    @Test
-    void countsNoEarlierReleaseInAFederationThatNoneCanRun() {
-        initialRulesVersion = 4;
+    void countsNoReplicaThatServesNoProof() {
         IntStream.range(0, 3).forEach(this::runEarlierRelease);
         try (var client = newBuilder(0).build()) {
             assertThat(await(client.fetchMembership()).unconfirmedReason()).contains("only 0 of the 3 members");
@@ -488,7 +505,7 @@ class TrustTest {
     private Federation createFederation() {
         return Federation.newBuilder()
                 .setId("grid")
-                .setRulesVersion(initialRulesVersion)
+                .setRulesVersion(3)
                 .addOrganizations(Organization.newBuilder()
                         .setId("org-01")
                         .setCaCertificate(authority.getCertificatePEM())

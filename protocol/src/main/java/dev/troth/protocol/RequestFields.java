@@ -1,35 +1,14 @@
 package dev.troth.protocol;
 
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.OptionsProto;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
-/** The checks that keep a replica from ignoring a field of a request. */
+/** The check that keeps a replica from ignoring a field of a request. */
 public final class RequestFields {
-    /** A field that is set, or one of its enum values, and the first rules version whose replicas all know it. */
-    public record Requirement(String fieldName, int rulesVersion) {}
-
-    private static final Set<Descriptor> COMMAND_TYPES = Command.getDescriptor().getFields().stream()
-            .map(FieldDescriptor::getMessageType)
-            .collect(Collectors.toUnmodifiableSet());
-
     private RequestFields() {}
-
-    /** Returns whether the request is logged as a command. Every release refuses such a request's unknown fields. */
-    public static boolean isCommand(Descriptor type) {
-        return COMMAND_TYPES.contains(type);
-    }
 
     /** Throws {@link ApiException} if {@code message} has a field or an enum value that this release lacks, at any depth. */
     public static void requireKnownFields(Message message) {
@@ -53,26 +32,6 @@ public final class RequestFields {
                 }
             }
         });
-    }
-
-    /** Returns the highest {@code since_rules} or {@code value_since_rules} of what {@code message} sets, at any depth. */
-    public static Optional<Requirement> findRequirement(Message message) {
-        List<Requirement> requirements = new ArrayList<>();
-        message.getAllFields().forEach((field, fieldValue) -> {
-            String name = field.getName();
-            requirements.add(new Requirement(name, field.getOptions().getExtension(OptionsProto.sinceRules)));
-            for (Object value : listValues(fieldValue)) {
-                if (value instanceof Message nested) {
-                    findRequirement(nested).ifPresent(requirements::add);
-                } else if (value instanceof EnumValueDescriptor constant) {
-                    requirements.add(
-                            new Requirement(name, constant.getOptions().getExtension(OptionsProto.valueSinceRules)));
-                }
-            }
-        });
-        return requirements.stream()
-                .filter(requirement -> requirement.rulesVersion() > 0)
-                .max(Comparator.comparingInt(Requirement::rulesVersion));
     }
 
     private static List<?> listValues(Object fieldValue) {

@@ -64,6 +64,12 @@ public final class ConnectionOptions extends FederationOptions {
             description = "Send the token without a majority's confirmation of the members, even to a removed replica.")
     boolean skipsMembershipCheck;
 
+    @Option(
+            names = "--allow-unwritable-state",
+            description =
+                    "Continue if the key history cannot be stored. A later command may then trust a removed replica.")
+    boolean allowsUnwritableState;
+
     /** Connects to --organization or, without that option, to {@code impliedOrganizationId}. */
     public TrothClient connect(@Nullable String impliedOrganizationId) {
         return createBuilder(impliedOrganizationId).build();
@@ -81,6 +87,9 @@ public final class ConnectionOptions extends FederationOptions {
                 .setStateDirectory(getStateDirectory())
                 .setTimeout(timeout)
                 .setFailoverTimeout(computeFailoverTimeout(timeout));
+        if (allowsUnwritableState) {
+            builder.allowUnwritableState();
+        }
         return skipsMembershipCheck ? builder.disableMembershipCheck() : builder;
     }
 

@@ -7,27 +7,19 @@ import dev.troth.proto.KeySet;
 import dev.troth.proto.MembershipProof;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Counts the members of the latest certified key set that have answered one challenge. Not thread-safe. */
 public final class AttestationTally {
-    /** Every release that can execute this rules version serves membership proofs. */
-    private static final int FIRST_RULES_VERSION_WITH_PROOFS = 4;
-
     private final MembershipChallenge challenge;
     private final KeyHistoryStore store;
-    private final boolean allowsEarlierReleases;
     private final Set<EpochAttestation> attestations = new HashSet<>();
-    private final Set<String> earlierReleaseIds = new HashSet<>();
     private KeyHistory history;
 
-    /** It continues {@code history} from {@code store}, and adds to both. {@code initialRulesVersion} is the federation file's. */
-    public AttestationTally(
-            MembershipChallenge challenge, KeyHistory history, KeyHistoryStore store, int initialRulesVersion) {
+    /** It continues {@code history} from {@code store}, and adds to both. */
+    public AttestationTally(MembershipChallenge challenge, KeyHistory history, KeyHistoryStore store) {
         this.challenge = challenge;
         this.store = store;
         this.history = store.extendHistory(history);
-        this.allowsEarlierReleases = initialRulesVersion < FIRST_RULES_VERSION_WITH_PROOFS;
     }
 
     public KeyHistory getHistory() {
@@ -43,13 +35,6 @@ public final class AttestationTally {
                 history = history.append(epochEnd);
                 store.writeEpochEnd(epoch, epochEnd);
             }
-        }
-    }
-
-    /** Records that the holder of the TLS key of {@code replicaId} serves no proof. It counts as that member's attestation. */
-    public void addEarlierRelease(String replicaId) {
-        if (allowsEarlierReleases) {
-            earlierReleaseIds.add(replicaId);
         }
     }
 
@@ -75,14 +60,9 @@ public final class AttestationTally {
 
     private long countMembers() {
         KeySet keySet = history.getLatestKeySet();
-        return IntStream.concat(
-                        attestations.stream()
-                                .filter(attestation -> challenge.isValidAttestation(keySet, attestation))
-                                .mapToInt(attestation ->
-                                        attestation.getSignature().getMemberIndex()),
-                        IntStream.range(0, keySet.getMembersCount())
-                                .filter(index -> earlierReleaseIds.contains(
-                                        keySet.getMembers(index).getId())))
+        return attestations.stream()
+                .filter(attestation -> challenge.isValidAttestation(keySet, attestation))
+                .mapToInt(attestation -> attestation.getSignature().getMemberIndex())
                 .distinct()
                 .count();
     }

@@ -9,12 +9,15 @@ import dev.troth.proto.Member;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -24,7 +27,12 @@ import java.util.UUID;
 public final class KeyHistoryStore {
     private static final System.Logger LOGGER = System.getLogger(KeyHistoryStore.class.getName());
 
+    private final Path parentDirectory;
     private final Path directory;
+
+    // Guarded by this.
+    private final NavigableMap<Long, Certificate> unwrittenEpochEnds = new TreeMap<>();
+    private boolean wasWritable;
 
     /** {@code federation} must list {@code organizationId}. */
     public KeyHistoryStore(Path stateDirectory, Federation federation, String organizationId) {
@@ -34,7 +42,8 @@ public final class KeyHistoryStore {
                 .getMembersList()) {
             identity = identity.concat(member.getPublicKey());
         }
-        directory = stateDirectory.resolve("key-history").resolve(Hashes.toHex(Hashes.sha256(identity)));
+        parentDirectory = stateDirectory.resolve("key-history");
+        directory = parentDirectory.resolve(Hashes.toHex(Hashes.sha256(identity)));
     }
 
     /** The JVM's {@code user.home} comes from the passwd entry, which for a service account may name no directory. */
@@ -68,27 +77,57 @@ public final class KeyHistoryStore {
         }
     }
 
-    /** A failure is only logged, because a client must work on a read-only file system. */
-    void writeEpochEnd(long epoch, Certificate epochEnd) {
-        Path temporaryFile = directory.resolve(UUID.randomUUID() + ".tmp");
+    /** After a failure, {@link #retryWrites} repeats it. */
+    synchronized void writeEpochEnd(long epoch, Certificate epochEnd) {
+        unwrittenEpochEnds.put(epoch, epochEnd);
+        String failure = retryWrites();
+        if (!failure.isEmpty()) {
+            LOGGER.log(System.Logger.Level.WARNING, failure);
+        }
+    }
+
+    /** Returns why a verified epoch end is still not stored, or an empty string. */
+    public synchronized String retryWrites() {
         try {
-            Files.createDirectories(directory);
-            try {
-                Files.write(
-                        temporaryFile,
-                        Json.printUtf8(epochEnd),
-                        StandardOpenOption.CREATE_NEW,
-                        StandardOpenOption.SYNC);
-                Files.move(temporaryFile, getFile(epoch), StandardCopyOption.ATOMIC_MOVE);
-            } finally {
-                Files.deleteIfExists(temporaryFile);
+            while (!unwrittenEpochEnds.isEmpty()) {
+                long epoch = unwrittenEpochEnds.firstKey();
+                writeFile(getFile(epoch), unwrittenEpochEnds.firstEntry().getValue());
+                unwrittenEpochEnds.remove(epoch);
             }
+            return "";
         } catch (IOException e) {
-            LOGGER.log(
-                    System.Logger.Level.WARNING,
-                    "Cannot write {0}, so the next process will not know that this key epoch has ended: {1}",
-                    getFile(epoch),
-                    e.toString());
+            return describeFailure(e);
+        }
+    }
+
+    /** As {@link #retryWrites}, and it also reports a directory that could not take the next epoch end. */
+    public synchronized String checkWritable() {
+        if (!wasWritable) {
+            try {
+                Path existing = Files.exists(directory) ? directory : Files.createDirectories(parentDirectory);
+                existing.getFileSystem().provider().checkAccess(existing, AccessMode.WRITE);
+                wasWritable = true;
+            } catch (IOException e) {
+                return describeFailure(e);
+            }
+        }
+        return retryWrites();
+    }
+
+    private String describeFailure(IOException cause) {
+        return "cannot store the key history in " + directory
+                + ", so a later process could send its token to a removed replica (" + cause + ")";
+    }
+
+    private void writeFile(Path file, Certificate epochEnd) throws IOException {
+        Path temporaryFile = directory.resolve(UUID.randomUUID() + ".tmp");
+        Files.createDirectories(directory);
+        try {
+            Files.write(
+                    temporaryFile, Json.printUtf8(epochEnd), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
         }
     }
 

@@ -5,7 +5,6 @@ import dev.troth.ledger.key.AttestationTally;
 import dev.troth.ledger.key.KeyHistory;
 import dev.troth.ledger.key.KeyHistoryStore;
 import dev.troth.ledger.key.MembershipChallenge;
-import dev.troth.ledger.key.ReplicaName;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Member;
 import dev.troth.proto.MembershipProof;
@@ -15,7 +14,6 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.Json;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +21,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,10 +77,7 @@ final class MemberStatusClient implements AutoCloseable {
         private final long startNanos = System.nanoTime();
         private final String nonce = UUID.randomUUID().toString();
         private final AttestationTally tally = new AttestationTally(
-                new MembershipChallenge(federation.getId(), organization.getId(), nonce),
-                history,
-                store,
-                federation.getRulesVersion());
+                new MembershipChallenge(federation.getId(), organization.getId(), nonce), history, store);
         private final Set<String> askedUrls = new HashSet<>();
         private final CompletableFuture<Void> result = new CompletableFuture<>();
         private int pendingCount;
@@ -121,7 +115,7 @@ final class MemberStatusClient implements AutoCloseable {
                     if (response != null) {
                         countResponse(response);
                     }
-                } catch (ApiException | VerificationException | SSLPeerUnverifiedException _) {
+                } catch (ApiException | VerificationException _) {
                     // An invalid proof counts as no answer, which the shortfall reports.
                 } finally {
                     continueCheck();
@@ -129,17 +123,10 @@ final class MemberStatusClient implements AutoCloseable {
             }
         }
 
-        private void countResponse(HttpResponse<byte[]> response)
-                throws VerificationException, SSLPeerUnverifiedException {
+        private void countResponse(HttpResponse<byte[]> response) throws VerificationException {
             if (response.statusCode() == HttpURLConnection.HTTP_OK) {
                 tally.addProof(Json.parse(response.body(), MembershipProof.newBuilder())
                         .build());
-            } else if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
-                var name = ReplicaName.findInCertificate(
-                        (X509Certificate) response.sslSession().orElseThrow().getPeerCertificates()[0]);
-                if (name != null && name.organizationId().equals(organization.getId())) {
-                    tally.addEarlierRelease(name.replicaId());
-                }
             }
         }
 
@@ -151,8 +138,8 @@ final class MemberStatusClient implements AutoCloseable {
                 client = new StatusClient(organization.getCaCertificate(), formerMemberIds);
             }
             history = tally.getHistory();
-            unconfirmedReason = tally.hasMajority() ? "" : tally.describeShortfall();
-            expiryNanos = startNanos + (tally.hasMajority() ? VALIDITY.toNanos() : 0);
+            unconfirmedReason = tally.hasMajority() ? store.retryWrites() : tally.describeShortfall();
+            expiryNanos = startNanos + (unconfirmedReason.isEmpty() ? VALIDITY.toNanos() : 0);
             result.complete(null);
         }
     }
