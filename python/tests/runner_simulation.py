@@ -4,7 +4,7 @@ from collections import defaultdict
 from datetime import UTC, datetime
 from functools import cache
 
-from troth import ApiError, Device, VerificationError
+from troth import ApiError, Device, TrothError, VerificationError
 from troth._reader import EffectReader
 from troth._schedule import EffectSchedule
 
@@ -216,7 +216,7 @@ class Simulation(Device):
             lambda: {"ready": True, "rules_version": self.rules_version, "clock_time": format_time(self.second)}
         )
 
-    def list_effects(self, resource, after="", wait=0, *, include_warnings=None, active=False):
+    def list_effects(self, resource, after="", wait=0, *, include_warnings=None, active=False, limit=0):
         if active:
             return self.serve_request(self.list_active_effects)
         self.require_current_cursor(after)
@@ -263,26 +263,45 @@ class Simulation(Device):
         ]
         return {"effects": effects, "next_cursor": f"{self.get_cursor_prefix()}{len(self.feed)}"}
 
+    def serve_batch(self, items, execute_item):
+        def execute_or_return_error(item):
+            try:
+                return execute_item(**item)
+            except TrothError as error:
+                return error
+
+        try:
+            return self.serve_request(lambda: [execute_or_return_error(item) for item in items])
+        except ApiError as error:
+            return [error] * len(items)
+
+    def get_pledges(self, lookups):
+        for lookup in lookups:
+            if "slow history" in self.flags and lookup["name"].startswith("old"):
+                self.advance_second()
+        return self.serve_batch(lookups, self.get_pledge)
+
     def get_pledge(self, round_id, name, with_product):
-        if "slow history" in self.flags and name.startswith("old"):
-            self.advance_second()
-        pledge = self.serve_request(lambda: dict(self.pledges[f"own:{name}"]))
+        if f"own:{name}" not in self.pledges:
+            raise ApiError("NOT_FOUND", name, retryable=False)
         self.fetched_ids.add(f"own:{name}")
         if f"unverifiable {name}" in self.flags:
             raise VerificationError("no receipt")
-        return pledge
+        return dict(self.pledges[f"own:{name}"])
 
-    def respond_to_effect(self, effect_id, response, reason="", instance="", valid_for=0, *, if_cursor=""):
-        if (valid_for or if_cursor) and self.rules_version < 5:
-            raise InvariantViolation(f"valid_for or if_cursor was sent at rules_version={self.rules_version}")
-        pledge = self.serve_request(
-            lambda: self.apply_response(effect_id, response, reason, instance, valid_for, if_cursor)
-        )
-        if "cut_after_response" in self.flags:
+    def respond_to_effects(self, responses):
+        results = self.serve_batch(responses, self.respond_to_effect)
+        if "cut_after_response" in self.flags and not isinstance(results[0], ApiError):
             self.flags.remove("cut_after_response")
             self.apply_command("link", "down")
-            raise ApiError("UNAVAILABLE", "the response is lost", retryable=True)
-        return pledge
+            return [ApiError("UNAVAILABLE", "the response is lost", retryable=True)] * len(responses)
+        return results
+
+    def respond_to_effect(self, effect_id, response, reason="", instance="", valid_for="PT0S", if_cursor=""):
+        valid_seconds = float(valid_for[2:-1])
+        if (valid_seconds or if_cursor) and self.rules_version < 5:
+            raise InvariantViolation(f"valid_for or if_cursor was sent at rules_version={self.rules_version}")
+        return self.apply_response(effect_id, response, reason, instance, valid_seconds, if_cursor)
 
     def apply_response(self, effect_id, response, reason, instance, valid_for, if_cursor):
         self.require_current_cursor(if_cursor)

@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
+from batch_mocks import forward_batches
+
 from troth import ApiError, Client, UnknownResultError, VerificationError
 
 TIMEOUT_SECONDS = 60
@@ -50,7 +52,8 @@ def create_page(cursor: str, *entries: dict[str, Any]) -> dict[str, Any]:
 class ExampleAgentTest(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(mock.patch.object(agent, "logger", mock.create_autospec(logging.Logger, instance=True)))
-        self.runner_logger = self.enterContext(mock.patch("troth._reader.logger"))
+        self.runner_logger = self.enterContext(mock.patch("troth._effect_requests.logger"))
+        self.enterContext(mock.patch("troth._reader.logger"))
         self.enterContext(mock.patch("troth._schedule_state.logger"))
         self.cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
         self.actions: list[str] = []
@@ -64,13 +67,14 @@ class ExampleAgentTest(unittest.TestCase):
         self.client = mock.create_autospec(Client, instance=True)
         self.client.get_resource.return_value = {"id": "own:battery", "product": "shed", "capacity_kw": 1}
         self.client.get_pledge.return_value = {}
+        forward_batches(self.client)
         self.round_pages: queue.Queue[list[dict[str, str]]] = queue.Queue()
         self.addCleanup(self.round_pages.put, [])
         self.client.list_round_updates.side_effect = lambda *_: {"updates": self.round_pages.get(), "next_cursor": "1"}
         self.client.get_status.return_value = {"clock_time": "2001-01-01T00:00:00Z"}
         self.client.respond_to_effect.side_effect = self.respond_to_effect
         # No entry waits for a later page, however slow the machine is.
-        self.enterContext(mock.patch("troth._reader._MAX_BATCH_MILLIS", TIMEOUT_SECONDS * 1000))
+        self.enterContext(mock.patch("troth._effect_requests._MAX_BATCH_MILLIS", TIMEOUT_SECONDS * 1000))
 
     def respond_to_effect(self, effect_id: str, response: str, *_: object, **__: str) -> dict[str, Any]:
         self.actions.append(f"{response} {effect_id}")
@@ -325,7 +329,7 @@ class ExampleAgentTest(unittest.TestCase):
     def test_declines_effect_of_former_product(self) -> None:
         self.client.get_pledge.side_effect = [{"product": "charge"}, {"product": "shed"}]
         self.run_agent([create_page("1", create_effect("a"), create_effect("b")), END_OF_SCRIPT])
-        self.assertEqual(self.actions, ["cancel own:a", "DECLINED own:a", "ACKNOWLEDGED own:b", "schedule own:b"])
+        self.assertEqual(self.actions, ["cancel own:a", "ACKNOWLEDGED own:b", "schedule own:b", "DECLINED own:a"])
 
     def test_keeps_effect_in_file_until_it_is_handled(self) -> None:
         self.client.respond_to_effect.side_effect = UnknownResultError("timeout")

@@ -7,6 +7,8 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
+from batch_mocks import forward_batches
+
 from troth import ApiError, Client, Device, EffectFeed, EffectRunner
 from troth._runner_host import RunnerHost
 
@@ -22,11 +24,13 @@ def create_page(cursor, effects=(), warnings=()):
 class RunnerTest(unittest.TestCase):
     def setUp(self):
         self.enterContext(mock.patch("troth._reader.logger"))
+        self.enterContext(mock.patch("troth._effect_requests.logger"))
         self.cursor_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cursor"
         self.device = mock.create_autospec(Device, instance=True)
         self.device.check_effect.return_value = None
         self.client = mock.create_autospec(Client, instance=True)
         self.client.get_pledge.return_value = self.client.respond_to_effect.return_value = {}
+        forward_batches(self.client)
         self.client.get_status.return_value = {"ready": True, "rules_version": 4}
 
     def create_runner(self, instance=""):

@@ -21,8 +21,42 @@ class ProvenMessage:
     message: WireMessage
 
 
-def verify_receipt(federation: Federation, receipt: JsonObject) -> ProvenMessage:
+@dataclass(frozen=True)
+class _ProvenBatch:
+    # Keeps the proof alive, so that its `id` stays unique.
+    proof: JsonObject
+    sender: str
+    receiver: str
+    message_count: int
+    messages_root: bytes
+
+
+# By the `id` of each proof, which nothing may change meanwhile. The receipts of one response share a few proofs.
+BatchCache = dict[int, _ProvenBatch]
+
+
+def verify_receipt(federation: Federation, receipt: JsonObject, cache: BatchCache | None = None) -> ProvenMessage:
     batch_proof, message_proof = get_object(receipt, "batch"), get_object(receipt, "message")
+    cache = {} if cache is None else cache
+    if (batch := cache.get(id(batch_proof))) is None:
+        batch = cache[id(batch_proof)] = _verify_batch(federation, batch_proof)
+
+    message, salt = get_bytes(message_proof, "message"), get_bytes(message_proof, "salt")
+    merkle_proof = get_object(message_proof, "proof")
+    require(len(salt) == _SALT_BYTES, f"salt has {len(salt)} bytes, expected {_SALT_BYTES}")
+    require(
+        get_uint(merkle_proof, "leaf_count", 32) == batch.message_count,
+        "proof.leaf_count differs from batches[0].message_count",
+    )
+    message_leaf = _compute_hash(_SALTED_LEAF, salt + message)
+    require(
+        _compute_root(message_leaf, merkle_proof) == batch.messages_root,
+        "proof does not lead to batches[0].messages_root",
+    )
+    return ProvenMessage(batch.sender, batch.receiver, WireMessage(message))
+
+
+def _verify_batch(federation: Federation, batch_proof: JsonObject) -> _ProvenBatch:
     header = federation.verify_certificate(
         get_object(batch_proof, "certificate"), get_objects(batch_proof, "key_history")
     )
@@ -46,20 +80,8 @@ def verify_receipt(federation: Federation, receipt: JsonObject) -> ProvenMessage
         _compute_root(head_leaf, get_object(batch_proof, "head_proof")) == header.streams_root,
         "head_proof does not lead to the header's streams_root",
     )
-
-    message, salt = get_bytes(message_proof, "message"), get_bytes(message_proof, "salt")
-    merkle_proof = get_object(message_proof, "proof")
-    require(len(salt) == _SALT_BYTES, f"salt has {len(salt)} bytes, expected {_SALT_BYTES}")
-    require(
-        get_uint(merkle_proof, "leaf_count", 32) == get_uint(digests[0], "message_count", 32),
-        "proof.leaf_count differs from batches[0].message_count",
-    )
-    message_leaf = _compute_hash(_SALTED_LEAF, salt + message)
-    require(
-        _compute_root(message_leaf, merkle_proof) == get_bytes(digests[0], "messages_root"),
-        "proof does not lead to batches[0].messages_root",
-    )
-    return ProvenMessage(header.organization_id, receiver, WireMessage(message))
+    message_count, messages_root = get_uint(digests[0], "message_count", 32), get_bytes(digests[0], "messages_root")
+    return _ProvenBatch(batch_proof, header.organization_id, receiver, message_count, messages_root)
 
 
 def _compute_root(leaf_hash: bytes, proof: JsonObject) -> bytes:

@@ -33,7 +33,10 @@ class RunEnded(BaseException):
 
 
 class EffectSchedule:
-    """`lock` guards the state and its entries. No thread holds it during a request or a write."""
+    """`lock` guards the state and its entries. No thread holds it during a request or a write.
+
+    An edit of one entry takes constant time. `apply_edits` must follow each series of them, before any request.
+    """
 
     def __init__(self, host: RunnerHost, resource_id: str, instance: str, device: Device) -> None:
         self.lock = threading.Condition()
@@ -82,21 +85,27 @@ class EffectSchedule:
                 if self._is_start_due(entry, monotonic_millis):
                     self._start_effect(entry, monotonic_millis)
                     has_new_decline |= not entry.is_started and entry.start_attempt_count >= _MAX_START_ATTEMPTS
+            if has_new_decline:
+                self._run_stops()
             # The reader may be blocked in a request, and no timer may wait for the disk.
             if has_new_decline or len(self._state.warned_ids) > warned_count:
                 self._host.run_in_background(self._save_state_unless_closed)
-            now_millis = self._host.get_wall_millis()
-            delays = [
-                (entry.start_millis if entry.start_millis > now_millis else entry.end_millis) - now_millis
-                for entry in self._list_live_entries()
-            ]
-            has_due_start = any(self._is_start_due(entry, monotonic_millis) for entry in self._list_live_entries())
-            return 1 if has_due_start else max(1, min([_TIMER_INTERVAL_MILLIS, *delays]))
+            return self._compute_delay_millis(monotonic_millis)
+
+    def _compute_delay_millis(self, monotonic_millis: int) -> int:
+        now_millis = self._host.get_wall_millis()
+        due_millis = now_millis + _TIMER_INTERVAL_MILLIS
+        for entry in self._list_live_entries():
+            if entry.start_millis > now_millis:
+                due_millis = min(due_millis, entry.start_millis, entry.end_millis)
+            else:
+                due_millis = min(due_millis, 0 if self._is_start_due(entry, monotonic_millis) else entry.end_millis)
+        return max(1, due_millis - now_millis)
 
     def find_final_failure(self) -> Exception | None:
         """Returns the failure that ends the run, once no timer remains, and no decline that can be sent."""
         with self.lock:
-            if self._list_live_entries() or self._state.stop_ids:
+            if self._state.stop_ids or any(entry.is_live for entry in self._state.entries.values()):
                 return None
             is_declining = any(entry.phase is Phase.DECLINING for entry in self._state.entries.values())
             return self._reader_failure or (None if is_declining else self._callback_failure)
@@ -128,15 +137,18 @@ class EffectSchedule:
         now_millis = self._host.get_wall_millis()
         for entry in self._list_live_entries():
             if entry.end_millis <= now_millis:
-                is_acknowledging = entry.phase is Phase.ACKNOWLEDGING
-                phase = Phase.MISSED if is_acknowledging or entry.phase is Phase.UNCLAIMED else Phase.ENDED
-                self._state.entries[entry.id] = Entry(
-                    entry.effect, phase, entry.end_millis, is_verified=entry.is_verified or is_acknowledging
-                )
-                self._state.stop_ids.add(entry.id)
+                self._end_entry(entry)
         for effect_id in sorted(self._state.stop_ids):
             if self.invoke_callback(self._device.on_stop, effect_id):
                 self._state.stop_ids.remove(effect_id)
+
+    def _end_entry(self, entry: Entry) -> None:
+        is_acknowledging = entry.phase is Phase.ACKNOWLEDGING
+        phase = Phase.MISSED if is_acknowledging or entry.phase is Phase.UNCLAIMED else Phase.ENDED
+        self._state.entries[entry.id] = Entry(
+            entry.effect, phase, entry.end_millis, is_verified=entry.is_verified or is_acknowledging
+        )
+        self._state.stop_ids.add(entry.id)
 
     def _create_warning(self, entry: Entry, is_unreachable: bool) -> EffectWarning:
         """Returns the runner's own warning, or the one that replaces it."""
@@ -180,7 +192,7 @@ class EffectSchedule:
                 self._state.unread_ids |= active_ids - self._state.entries.keys() - self._state.warnings.keys()
             for effect in active_effects:
                 self._add_entry(self._create_entry(effect))
-            self._apply_edits()
+            self.apply_edits()
             return self._is_resumed
 
     def _discard_feed_state(self, active_effects: Sequence[Effect]) -> None:
@@ -211,7 +223,7 @@ class EffectSchedule:
         stored = self._state.entries.setdefault(entry.id, entry)
         # The decline for a notice has no terms.
         has_terms = stored.phase is not Phase.DECLINING or stored.end_millis == NO_END_MILLIS
-        if has_terms and _list_terms(stored) != _list_terms(entry):
+        if stored is not entry and has_terms and _list_terms(stored) != _list_terms(entry):
             self._state.entries[entry.id] = entry
             self._state.stop_ids.add(entry.id)
 
@@ -245,7 +257,7 @@ class EffectSchedule:
                 if effect_id not in entries and parse_millis(warning["window"]["end"]) <= now_millis:
                     del self._state.warnings[effect_id]
             self._reader_failure = None
-            self._apply_edits()
+            self.apply_edits()
             # A new notice follows the remaining pages, so only the last one shows that it would arrive.
             if has_more:
                 return []
@@ -287,30 +299,36 @@ class EffectSchedule:
     def _create_entry(effect: Effect) -> Entry:
         return Entry(effect, Phase.PENDING, parse_millis(effect["window"]["end"]))
 
+    def has_entry(self, entry: Entry) -> bool:
+        """Returns False once a timer or an edit has replaced or removed the entry."""
+        with self.lock:
+            return self._state.entries.get(entry.id) is entry
+
     def limit_end(self, entry: Entry, end_millis: int) -> bool:
         """Returns whether the entry is still in the schedule."""
         with self.lock:
             entry.end_millis = min(entry.end_millis, end_millis)
-            self._apply_edits()
-            return self._state.entries.get(entry.id) is entry
+            is_current = self.has_entry(entry)
+            if is_current and entry.end_millis <= self._host.get_wall_millis():
+                self._end_entry(entry)
+                return False
+            return is_current
 
     def set_phase(self, entry: Entry, phase: Phase) -> None:
         """Has no effect if a timer has replaced the entry during the request."""
         with self.lock:
-            if self._state.entries.get(entry.id) is entry:
+            if self.has_entry(entry):
                 is_verified = phase not in (Phase.PENDING, Phase.ACKNOWLEDGING)
                 entry.phase, entry.is_verified, entry.next_request_millis = phase, is_verified, 0
                 if phase in (Phase.UNCLAIMED, Phase.SCHEDULED):
                     self._announce_effect(entry)
-                self._apply_edits()
 
     def remove_entry(self, entry: Entry) -> None:
         with self.lock:
-            if self._state.entries.get(entry.id) is entry:
+            if self.has_entry(entry):
                 del self._state.entries[entry.id]
                 if entry.is_live:
                     self._state.stop_ids.add(entry.id)
-                self._apply_edits()
 
     def reject_effect(self, effect: Effect, reason: str, end_millis: int) -> None:
         """Stops the effect, and queues its decline."""
@@ -318,11 +336,12 @@ class EffectSchedule:
         with self.lock:
             self._state.entries[effect["id"]] = Entry(effect, Phase.DECLINING, end_millis, reason)
             self._state.stop_ids.add(effect["id"])
-            self._apply_edits()
 
-    def _apply_edits(self) -> None:
-        self._run_stops()
-        self.lock.notify_all()
+    def apply_edits(self) -> None:
+        """Runs the stops that the edits have caused, and wakes the timers."""
+        with self.lock:
+            self._run_stops()
+            self.lock.notify_all()
 
     def record_reader_failure(self, error: Exception) -> None:
         with self.lock:

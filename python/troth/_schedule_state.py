@@ -6,6 +6,7 @@ import re
 from dataclasses import dataclass, field
 from datetime import datetime
 from enum import Enum, auto
+from functools import cached_property, lru_cache
 from urllib.parse import quote_plus, unquote_plus
 
 from .models import Effect, EffectWarning
@@ -24,6 +25,10 @@ class Phase(Enum):
     ENDED = auto()  # Ended by the local clock. The organization's clock has yet to confirm that.
     MISSED = auto()  # As ENDED, after ACKNOWLEDGING or UNCLAIMED.
     DECLINING = auto()  # To be declined, unless the organization's clock has reached `end_millis`.
+
+
+_ENDED_PHASES = (Phase.ENDED, Phase.MISSED)
+_PHASES_WITHOUT_TIMER = (*_ENDED_PHASES, Phase.DECLINING)
 
 
 @dataclass
@@ -50,7 +55,15 @@ class Entry:
     @property
     def is_live(self) -> bool:
         """Whether the entry has a timer."""
-        return self.phase not in (Phase.ENDED, Phase.MISSED, Phase.DECLINING)
+        return self.phase not in _PHASES_WITHOUT_TIMER
+
+    @property
+    def has_ended(self) -> bool:
+        return self.phase in _ENDED_PHASES
+
+    @cached_property
+    def effect_json(self) -> str:
+        return json.dumps(self.effect)
 
 
 @dataclass
@@ -74,8 +87,8 @@ class ScheduleState:
     def format_text(self) -> str:
         lines = [self.cursor]
         for entry in self.entries.values():
-            fields = f"{entry.phase.name} {entry.end_millis} instance={self.instance} reason={quote_plus(entry.reason)}"
-            lines.append(f"effect {fields} {json.dumps(entry.effect)}")
+            fields = f"instance={self.instance} reason={entry.reason and quote_plus(entry.reason)}"
+            lines.append(f"effect {entry.phase.name} {entry.end_millis} {fields} {entry.effect_json}")
         if self.recovery_millis:
             lines.append(f"recovered {self.recovery_millis}")
         lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]
@@ -127,6 +140,7 @@ def parse_recovery_count(cursor: str) -> int:
     return int(match[1]) if match else 0
 
 
+@lru_cache(maxsize=1024)
 def parse_millis(text: str) -> int:
     """Reads a time as the server does: in either case, truncated to milliseconds, and a leap second as 59.999."""
     instant = datetime.fromisoformat(_LEAP_SECOND.sub("59.999", text.upper()))

@@ -77,6 +77,8 @@ def _require_bytes(number: int, value: int | bytes) -> bytes:
 
 def _read_varint(data: bytes, offset: int) -> tuple[int, int]:
     """Returns the value at `offset`, and the offset after it."""
+    if offset < len(data) and data[offset] < 0x80:
+        return data[offset], offset + 1
     value = 0
     for index, byte in enumerate(data[offset : offset + _MAX_VARINT_BYTES]):
         value |= (byte & 0x7F) << (7 * index)

@@ -5,22 +5,30 @@ import os
 import secrets
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import Any, cast
-from urllib.parse import quote, urlencode
+from typing import Any, Self, cast
 
+from ._batch import BatchCall, BatchMethod
+from ._batch_methods import GetPledges, ReportDeliveries, RespondToEffects, SubmitPledges, get_home_id
 from ._membership import MembershipGuard
+from ._proofs import BatchCache
 from ._schedule_state import parse_millis
-from ._transport import Request, Transport
+from ._transport import CLOSED_ROUND_REFUSALS, CREATION_REFUSALS, PLEDGE_REFUSALS, Request, Transport, build_target
 from .errors import ApiError, UnknownResultError, VerificationError
 from .federation import Federation
 from .models import (
     DeclineResult,
+    DeliveryReport,
+    DeliveryResult,
     EffectPage,
     EffectResponse,
+    EffectResponseRequest,
+    EffectResponseResult,
     Pledge,
+    PledgeLookup,
+    PledgeRequest,
     PledgeTerms,
     Resource,
     ResourceTerms,
@@ -45,16 +53,6 @@ from .receipts import (
 
 _MAX_WAIT_SECONDS = 60.0
 _DECIDED_STATUSES = ("FINALIZED", "ABORTED", "ABANDONED")
-# For each kind of write, the refusals that cover its earlier attempts too: its name is bound, or its round is closed.
-_CREATION_REFUSALS = ("ID_CONFLICT",)
-_CLOSED_ROUND_REFUSALS = ("DEADLINE_PASSED", "ROUND_DECIDED")
-_PLEDGE_REFUSALS = (
-    *_CREATION_REFUSALS,
-    *_CLOSED_ROUND_REFUSALS,
-    "ROUND_FULL",
-    "INSUFFICIENT_CAPACITY",
-    "INVALID_STATE",
-)
 
 
 class Client:
@@ -62,6 +60,10 @@ class Client:
 
     Each method repeats its request for up to `timeout` seconds. A write raises `UnknownResultError` if it may take
     effect, and another `ApiError` only if it has none. A read raises `ApiError` or `VerificationError`.
+
+    A method that takes many items sends them in concurrent batches, so they execute in no guaranteed order. It returns
+    a list in the items' order, which has each item's error in place of raising it. It ends once no item has got a
+    result for `timeout` seconds.
 
     `urls` replaces the URLs of the federation file. A replica that does not complete a TLS handshake within
     `failover_timeout` seconds is skipped.
@@ -104,13 +106,23 @@ class Client:
         self._organization_id = organization_id
         self._timeout = timeout
 
+    def close(self) -> None:
+        """Closes the idle connections. A later call opens a new one."""
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
     def put_resource(self, name: str, terms: ResourceTerms, if_version: int = 0) -> Resource:
         """Sets all of a resource's terms if it has `if_version`, which is 0 before it exists.
 
         Otherwise it raises INVALID_STATE, unless the terms are equal. So no attempt can undo another write.
         """
         body = {**terms, "if_version": if_version or 0}
-        return cast(Resource, self._send_request(Request("PUT", _build_target("resources", name), "id", body)))
+        return cast(Resource, self._send_request(Request("PUT", build_target("resources", name), "id", body)))
 
     def prepare_resource_update(self, name: str, changes: ResourceTerms) -> tuple[ResourceTerms, int]:
         """Returns the resource's current terms with `changes` applied, and its version, to pass to `put_resource`.
@@ -131,17 +143,17 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the status of one replica, and the token's `caller`."""
-        return cast(dict[str, Any], self._send_request(Request("GET", _build_target("status"), "caller")))
+        return cast(dict[str, Any], self._send_request(Request("GET", build_target("status"), "caller")))
 
     def delete_resource(self, name: str, if_version: int) -> Resource:
         """Deletes a resource that has `if_version`. Raises CAPACITY_IN_USE while it is pledged or committed."""
-        target = _build_target("resources", name, if_version=str(if_version))
+        target = build_target("resources", name, if_version=str(if_version))
         return cast(Resource, self._send_request(Request("DELETE", target, "id")))
 
     def get_resource(self, name: str, window: Window | None = None) -> Resource:
         """With `window`, the result has `free_kw` and `free_shared_kw` for it."""
         query = {"start": window["start"], "end": window["end"]} if window else {}
-        return cast(Resource, self._send_request(Request("GET", _build_target("resources", name, **query), "id")))
+        return cast(Resource, self._send_request(Request("GET", build_target("resources", name, **query), "id")))
 
     def create_token(
         self,
@@ -154,7 +166,7 @@ class Client:
         """Registers a token and returns its secret. Supply `secret` to be able to repeat the call."""
         secret = secret or secrets.token_urlsafe(32)
         body = {"role": role, "subject": subject, "secret": secret, "expires_at": expires_at}
-        token = self._send_request(Request("PUT", _build_target("tokens", name), "name", body, _CREATION_REFUSALS))
+        token = self._send_request(Request("PUT", build_target("tokens", name), "name", body, CREATION_REFUSALS))
         if token.get("revoked") or token.get("expired"):
             state = "is revoked" if token.get("revoked") else "has expired"
             raise ApiError("ID_CONFLICT", f"token name={name} {state}; use another name and secret", retryable=False)
@@ -165,34 +177,34 @@ class Client:
         return self._list_collection("tokens")
 
     def revoke_token(self, name: str) -> None:
-        self._send_request(Request("DELETE", _build_target("tokens", name), "name"))
+        self._send_request(Request("DELETE", build_target("tokens", name), "name"))
 
     def retire_organization(self, organization_id: str, reason: str, *, force: bool = False) -> Retirement:
         """Repeat it until the state is RETIRED. With its own id, the organization leaves. Neither can be undone."""
-        target = _build_target("organizations", organization_id, "retire")
+        target = build_target("organizations", organization_id, "retire")
         return cast(Retirement, self._send_request(Request("POST", target, "id", {"reason": reason, "force": force})))
 
     def open_round(self, name: str, terms: RoundTerms) -> Round:
-        response = self._send_request(Request("PUT", _build_target("rounds", name), "id", terms, _CREATION_REFUSALS))
+        response = self._send_request(Request("PUT", build_target("rounds", name), "id", terms, CREATION_REFUSALS))
         with _report_failure_as_unknown():
             return self._verify_round(f"{self._organization_id}:{name}", response)
 
     def cancel_round(self, round_id: str) -> Round:
-        target = _build_target("rounds", round_id, "cancel")
-        response = self._send_request(Request("POST", target, "id", None, _CLOSED_ROUND_REFUSALS))
+        target = build_target("rounds", round_id, "cancel")
+        response = self._send_request(Request("POST", target, "id", None, CLOSED_ROUND_REFUSALS))
         with _report_failure_as_unknown():
             return self._verify_round(round_id, response)
 
     def end_round(self, round_id: str, reason: str, at: str | None = None) -> Round:
         """Stands a finalized round down at the RFC 3339 time `at`, or now. Repeating the call is safe."""
-        target = _build_target("rounds", round_id, "end")
+        target = build_target("rounds", round_id, "end")
         response = self._send_request(Request("POST", target, "id", {"reason": reason, "at": at}))
         with _report_failure_as_unknown():
             return self._verify_round(round_id, response)
 
     def get_round(self, round_id: str, wait: float = 0, after: str = "") -> Round:
         """Returns the round with one page of its pledges, after waiting up to `wait` seconds for its outcome."""
-        response = self._send_request(Request("GET", _build_target("rounds", round_id, after=after), "id"), wait)
+        response = self._send_request(Request("GET", build_target("rounds", round_id, after=after), "id"), wait)
         return self._verify_round(round_id, response)
 
     def await_outcome(self, round_id: str, timeout: float) -> Round:
@@ -211,7 +223,7 @@ class Client:
     def _list_collection(self, collection: str) -> Iterator[Any]:
         cursor = ""
         while True:
-            page = self._send_request(Request("GET", _build_target(collection, after=cursor), collection))
+            page = self._send_request(Request("GET", build_target(collection, after=cursor), collection))
             yield from page[collection]
             if not (cursor := page.get("next_cursor")):
                 return
@@ -220,7 +232,7 @@ class Client:
         self, round_filter: RoundFilter | None = None, after: str = "", wait: float = 0
     ) -> RoundUpdatePage:
         """Returns one page of the round feed. Without `after`, the feed starts with the open rounds."""
-        target = _build_target("round-updates", after=after, **cast(dict[str, str], round_filter or {}))
+        target = build_target("round-updates", after=after, **cast(dict[str, str], round_filter or {}))
         return cast(RoundUpdatePage, self._send_request(Request("GET", target, "updates"), wait))
 
     def submit_pledge(self, round_id: str, name: str, terms: PledgeTerms) -> Pledge:
@@ -228,21 +240,36 @@ class Client:
 
         A `PENDING` result means that the timeout elapsed first: the capacity is held, so repeat the call.
         """
-        home_id, separator, _ = round_id.partition(":")
-        if separator and not self._fetch_keys(home_id):
-            message = (
-                f"the federation file does not list the home of round_id={round_id}, so no receipt could be verified"
-            )
-            raise ApiError("INVALID_ARGUMENT", f"{message}; the request was not sent", retryable=False)
-        request = Request("PUT", _build_pledge_target(round_id, name), "status", terms, _PLEDGE_REFUSALS)
+        self._require_home_keys(get_home_id({"round_id": round_id}))
+        request = Request("PUT", _build_pledge_target(round_id, name), "status", terms, PLEDGE_REFUSALS)
         pledge = self._await_home_answer(request, lambda response: response["status"] == "PENDING")
         with _report_failure_as_unknown():
             require_equal(normalize_terms(pledge), normalize_terms(terms))
             return self._verify_pledge(round_id, name, pledge)
 
+    def submit_pledges(self, pledges: Iterable[PledgeRequest]) -> list[Pledge | ApiError]:
+        """As `submit_pledge` for each. A result has the pledge's id, round, terms, status and receipt."""
+        requests = list(pledges)
+        errors_by_home: dict[str, ApiError] = {}
+        for home_id in {get_home_id(request) for request in requests}:
+            try:
+                self._require_home_keys(home_id)
+            except ApiError as error:
+                errors_by_home[home_id] = error
+        verifiable = [request for request in requests if get_home_id(request) not in errors_by_home]
+        results = iter(self._send_batches(SubmitPledges(self._organization_id, self._verify_pledge), verifiable))
+        return [errors_by_home.get(get_home_id(request)) or next(results) for request in requests]
+
+    def _require_home_keys(self, home_id: str) -> None:
+        if home_id and not self._fetch_keys(home_id):
+            message = (
+                f"the federation file does not list the home {home_id} of round_id, so no receipt could be verified"
+            )
+            raise ApiError("INVALID_ARGUMENT", f"{message}; the request was not sent", retryable=False)
+
     def withdraw_pledge(self, round_id: str, name: str) -> Pledge:
         """Returns the withdrawn pledge, or one with `change_pending` if the timeout elapsed first."""
-        request = Request("DELETE", _build_pledge_target(round_id, name), "status", None, _CLOSED_ROUND_REFUSALS)
+        request = Request("DELETE", _build_pledge_target(round_id, name), "status", None, CLOSED_ROUND_REFUSALS)
         pledge = self._await_home_answer(request, lambda response: response.get("change_pending", False))
         with _report_failure_as_unknown():
             return self._verify_pledge(round_id, name, pledge)
@@ -253,6 +280,10 @@ class Client:
         response = self._send_request(Request("GET", target, "status"))
         return self._verify_pledge(round_id, name, response)
 
+    def get_pledges(self, lookups: Iterable[PledgeLookup]) -> list[Pledge | ApiError | VerificationError]:
+        """As `get_pledge` for each."""
+        return self._send_batches(GetPledges(self._verify_pledge), lookups)
+
     def list_effects(
         self,
         resource: str = "",
@@ -261,15 +292,16 @@ class Client:
         *,
         include_warnings: bool | None = None,
         active: bool = False,
+        limit: int = 0,
     ) -> EffectPage:
         """Returns one page of the feed. Apply its effects, then its notices, then its warnings.
 
         With `include_warnings=False`, the cursor skips the warnings.
         """
-        flags = {"active": "true" if active else ""}
+        flags = {"active": "true" if active else "", "limit": str(limit or "")}
         if include_warnings is not None:
             flags["include_warnings"] = "true" if include_warnings else "false"
-        target = _build_target("effects", resource=resource, after=after, **flags)
+        target = build_target("effects", resource=resource, after=after, **flags)
         return cast(EffectPage, self._send_request(Request("GET", target, "effects"), wait))
 
     def respond_to_effect(
@@ -293,16 +325,24 @@ class Client:
             body["valid_for"] = f"PT{valid_for:.3f}S"
         if if_cursor:
             body["if_cursor"] = if_cursor
-        pledge = self._send_request(Request("PUT", _build_target("effects", effect_id, "response"), "id", body))
+        pledge = self._send_request(Request("PUT", build_target("effects", effect_id, "response"), "id", body))
         with _report_failure_as_unknown():
             require_equal(pledge, {"id": effect_id})
         pledge.pop("receipt", None)
         return cast(Pledge, pledge)
 
+    def respond_to_effects(self, responses: Iterable[EffectResponseRequest]) -> list[EffectResponseResult | ApiError]:
+        """As `respond_to_effect` for each. Deliver nothing whose result has `condition_lost`."""
+        return self._send_batches(RespondToEffects(), responses)
+
+    def report_deliveries(self, reports: Iterable[DeliveryReport]) -> list[DeliveryResult | ApiError]:
+        """As `report_delivery` for each."""
+        return self._send_batches(ReportDeliveries(), reports)
+
     def report_delivery(self, effect_id: str, delivered_kwh: int, if_version: int = 0) -> int:
         """Returns the `delivery_version`, which a correction passes as `if_version`."""
         body = {"delivered_kwh": delivered_kwh, "if_version": if_version}
-        request = Request("PUT", _build_target("effects", effect_id, "delivery"), "delivery_version", body)
+        request = Request("PUT", build_target("effects", effect_id, "delivery"), "delivery_version", body)
         return int(self._send_request(request)["delivery_version"])
 
     def decline_resource(self, name: str, window: Window, reason: str = "") -> DeclineResult:
@@ -311,7 +351,7 @@ class Client:
         Repeat it while the result has `failures` or `has_more`.
         """
         body = {"window": window, "reason": reason}
-        request = Request("POST", _build_target("resources", name, "decline"), "declined", body)
+        request = Request("POST", build_target("resources", name, "decline"), "declined", body)
         return cast(DeclineResult, self._send_request(request))
 
     def restore_resource(self, name: str, window: Window) -> Resource:
@@ -330,13 +370,13 @@ class Client:
                 break
         return pledge
 
-    def _verify_pledge(self, round_id: str, name: str, pledge: Pledge) -> Pledge:
+    def _verify_pledge(self, round_id: str, name: str, pledge: Pledge, cache: BatchCache | None = None) -> Pledge:
         require_equal(pledge, {"round_id": round_id, "id": f"{self._organization_id}:{name}"})
         self._fetch_keys(round_id.partition(":")[0])
         if pledge["status"] in ("ACCEPTED", "WITHDRAWN"):
-            verify_pledge(self._federation, pledge)
+            verify_pledge(self._federation, pledge, cache=cache)
         elif "receipt" in pledge:
-            verify_refusal(self._federation, pledge)
+            verify_refusal(self._federation, pledge, cache=cache)
         return pledge
 
     def _verify_round(self, round_id: str, response: Round) -> Round:
@@ -353,7 +393,7 @@ class Client:
     def _fetch_keys(self, member_id: str) -> bool:
         """Returns whether the member's keys are known, after learning them from its certified admission if need be."""
         if not self._federation.has_organization(member_id):
-            request = Request("GET", _build_target("organizations", member_id, "admission"), "message")
+            request = Request("GET", build_target("organizations", member_id, "admission"), "message")
             try:
                 receipt = self._send_request(request)
             except ApiError as error:
@@ -362,6 +402,9 @@ class Client:
                 return False
             self._federation.add_organization(verify_admission(self._federation, self._organization_id, receipt))
         return self._federation.has_organization(member_id)
+
+    def _send_batches(self, method: BatchMethod, items: Iterable[Mapping[str, Any]]) -> list[Any]:
+        return BatchCall(self._transport, method, self._timeout).run(items)
 
     def _send_request(self, request: Request, wait: float = 0) -> Any:
         if wait < 0:
@@ -380,16 +423,7 @@ def _report_failure_as_unknown() -> Iterator[None]:
 
 
 def _build_pledge_target(round_id: str, name: str) -> str:
-    return _build_target("rounds", round_id, "pledges", name)
-
-
-def _build_target(*segments: str, **query: str) -> str:
-    # The server normalizes a path, so these would address the parent collection.
-    if invalid_segments := {"", ".", ".."}.intersection(segments):
-        raise ValueError(f"{invalid_segments.pop()!r} is not a valid name or id")
-    path = "/v1/" + "/".join(quote(segment, safe=":") for segment in segments)
-    encoded_query = urlencode({name: value for name, value in query.items() if value})
-    return f"{path}?{encoded_query}" if encoded_query else path
+    return build_target("rounds", round_id, "pledges", name)
 
 
 def _require_agent_limits_kept(resource: Resource, editable: dict[str, Any], edited: dict[str, Any]) -> None:

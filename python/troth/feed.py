@@ -18,11 +18,12 @@ class EffectFeed:
     """A position in the effect feed, valid at every replica and after any restart.
 
     Store `cursor` after each `poll`: a crash then repeats callbacks and never skips one. A cursor belongs to one
-    `resource` filter.
+    `resource` filter. `limit` is the most effects in a page: 1,000 by default, and at most 10,000.
     """
 
-    def __init__(self, client: Client, resource: str = "", cursor: str = "") -> None:
+    def __init__(self, client: Client, resource: str = "", cursor: str = "", *, limit: int = 0) -> None:
         self._client = client
+        self._limit = limit
         self._resource = resource
         self.cursor = cursor
 
@@ -40,7 +41,7 @@ class EffectFeed:
         INVALID_STATE if it has been declined since. If the request or a callback raises, `cursor` is unchanged.
         Without `on_warning`, each warning is logged. Returns whether more entries are ready.
         """
-        page = self._client.list_effects(self._resource, self.cursor, wait, include_warnings=True)
+        page = self._client.list_effects(self._resource, self.cursor, wait, include_warnings=True, limit=self._limit)
         declined_ids = {notice["effect_id"] for notice in page["notices"] if notice["reason"] == "DECLINED"}
         for effect in page["effects"]:
             if effect["id"] not in declined_ids:

@@ -134,6 +134,17 @@ class PledgeTerms(TypedDict):
     standby: NotRequired[bool]
 
 
+class PledgeRequest(PledgeTerms):
+    round_id: str
+    name: str
+
+
+class PledgeLookup(TypedDict):
+    round_id: str
+    name: str
+    with_product: NotRequired[bool]
+
+
 class Refusal(TypedDict):
     code: str
     message: str
@@ -286,6 +297,36 @@ class Effect(TypedDict):
     late: bool
     price_per_mwh: NotRequired[int]
     stand_down_at: NotRequired[str]
+
+
+class EffectResponseRequest(TypedDict):
+    """`valid_for` is an ISO 8601 duration, such as PT15S."""
+
+    effect_id: str
+    response: EffectResponse
+    reason: NotRequired[str]
+    instance: NotRequired[str]
+    valid_for: NotRequired[str]
+    if_cursor: NotRequired[str]
+
+
+class EffectResponseResult(TypedDict):
+    effect_id: str
+    effect_response: EffectResponse
+    condition_lost: NotRequired[bool]
+    instance: NotRequired[str]
+
+
+class DeliveryReport(TypedDict):
+    effect_id: str
+    delivered_kwh: int
+    if_version: NotRequired[int]
+
+
+class DeliveryResult(TypedDict):
+    effect_id: str
+    delivered_kwh: int
+    delivery_version: int
 
 
 class DeclineFailure(TypedDict):

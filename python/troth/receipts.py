@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from ._proof_json import get_object, require
-from ._proofs import ProvenMessage, verify_receipt
+from ._proofs import BatchCache, ProvenMessage, verify_receipt
 from ._wire import WireMessage
 from .errors import VerificationError
 from .federation import Federation
@@ -20,24 +20,24 @@ _MAX_CONDITION_DEPTH = 16
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
-def verify_pledge(federation: Federation, pledge: Pledge) -> datetime:
+def verify_pledge(federation: Federation, pledge: Pledge, *, cache: BatchCache | None = None) -> datetime:
     """Checks that the round's home accepted this pledge with these terms, and returns the home's time of acceptance.
 
     The receipt does not cover a later withdrawal, nor the disposition. Raises `VerificationError`.
     """
-    answer = _verify_answer(federation, pledge)
+    answer = _verify_answer(federation, pledge, cache)
     require(answer.get_uint(3) > 0 and not answer.has_field(4), "the receipt proves a refusal")
     require_equal(_decode_terms(answer.get_message(2)), normalize_terms(pledge))
     return _convert_millis(answer.get_uint(5))
 
 
-def verify_refusal(federation: Federation, pledge: Pledge) -> None:
+def verify_refusal(federation: Federation, pledge: Pledge, *, cache: BatchCache | None = None) -> None:
     """Checks that the round's home refused this pledge. Raises `VerificationError`."""
-    require(_verify_answer(federation, pledge).has_field(4), "the receipt proves no refusal")
+    require(_verify_answer(federation, pledge, cache).has_field(4), "the receipt proves no refusal")
 
 
-def _verify_answer(federation: Federation, pledge: Pledge) -> WireMessage:
-    proven = _verify_round_message(federation, pledge, pledge["round_id"])
+def _verify_answer(federation: Federation, pledge: Pledge, cache: BatchCache | None) -> WireMessage:
+    proven = _verify_round_message(federation, pledge, pledge["round_id"], cache)
     require(proven.message.has_field(_PLEDGE_ANSWER), "the receipt is not about a pledge")
     answer = proven.message.get_message(_PLEDGE_ANSWER)
     require_equal({"id": f"{proven.receiver}:{answer.get_string(1)}"}, {"id": pledge["id"]})
@@ -140,10 +140,12 @@ def require_equal(actual: Mapping[str, Any], expected: Mapping[str, Any]) -> Non
             raise VerificationError(f"the receipt has {name}={actual[name]!r}, expected {expected_value!r}")
 
 
-def _verify_round_message(federation: Federation, response: Mapping[str, Any], round_id: str) -> ProvenMessage:
+def _verify_round_message(
+    federation: Federation, response: Mapping[str, Any], round_id: str, cache: BatchCache | None = None
+) -> ProvenMessage:
     receipt = get_object(response, "receipt")
     require(bool(receipt), f"{response['id']} has no receipt")
-    proven = verify_receipt(federation, receipt)
+    proven = verify_receipt(federation, receipt, cache)
     require_equal({"round_id": f"{proven.sender}:{proven.message.get_string(1)}"}, {"round_id": round_id})
     return proven
 

@@ -1,4 +1,4 @@
-"""Delivers the effects of one resource through start and stop callbacks."""
+"""Delivers the effects of one resource, or of a fleet, through start and stop callbacks."""
 
 import re
 from pathlib import Path
@@ -18,6 +18,7 @@ _OUT_OF_MEMORY_RETRY_MILLIS = 100
 class EffectRunner:
     """Verifies and acknowledges each effect of a resource, starts and stops it on time, and obeys notices.
 
+    With an empty `resource_id`, it does so for every resource of the client's token, and sends its requests in batches.
     The device follows the schedule in `cursor_file` and the local clock. Requests only edit that schedule.
 
     The process can be killed at any moment. The next run repeats callbacks, so they must be idempotent on the effect's

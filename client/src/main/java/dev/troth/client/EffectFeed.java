@@ -45,14 +45,21 @@ public final class EffectFeed {
 
     private final Function<ListEffectsRequest, ListEffectsResponse> listEffects;
     private final String resourceId;
+    private final int pageSize;
     private String cursor;
     private boolean hasMore;
 
     EffectFeed(TrothClient client, String resourceId, String cursor) {
-        this(request -> TrothClient.await(client.listEffects(request)), resourceId, cursor);
+        this(request -> TrothClient.await(client.listEffects(request)), resourceId, cursor, 0);
     }
 
-    EffectFeed(Function<ListEffectsRequest, ListEffectsResponse> listEffects, String resourceId, String cursor) {
+    /** A {@code pageSize} of 0 is the server's default. */
+    EffectFeed(
+            Function<ListEffectsRequest, ListEffectsResponse> listEffects,
+            String resourceId,
+            String cursor,
+            int pageSize) {
+        this.pageSize = pageSize;
         this.listEffects = listEffects;
         this.resourceId = resourceId;
         this.cursor = cursor;
@@ -108,6 +115,7 @@ public final class EffectFeed {
         return listEffects.apply(ListEffectsRequest.newBuilder()
                 .setAfter(cursor)
                 .setStale(stale)
+                .setLimit(pageSize)
                 .setResource(resourceId)
                 .setWaitMillis(wait.toMillis())
                 .setIncludeWarnings(true)

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Delivers the effects of one resource: it verifies and acknowledges each, starts and stops it on time, and obeys notices.
+ * Delivers the effects of one resource, or of a fleet: it verifies and acknowledges each, starts and stops it on time, and obeys notices.
  * The device follows the schedule in the cursor file and the local clock. Requests only edit that schedule.
  * The process can be killed at any moment. The next run repeats callbacks, so they must be idempotent on the effect's id.
  */
@@ -55,14 +55,17 @@ public final class EffectRunner {
     private final String instance;
     private final Device device;
 
-    /** @param instance empty, or a name that differs between redundant processes and stays the same after a restart */
+    /**
+     * @param resourceId empty for every resource of the client's token
+     * @param instance empty, or a name that differs between redundant processes and stays the same after a restart
+     */
     public EffectRunner(TrothClient client, String resourceId, Path cursorFile, String instance, Device device) {
         this(
                 new EffectReader.Api(
                         () -> await(client.getStatus()),
                         request -> await(client.listEffects(request)),
-                        request -> await(client.getPledge(request)),
-                        request -> await(client.respondToEffect(request))),
+                        requests -> await(client.getPledges(requests)),
+                        requests -> await(client.respondToEffects(requests))),
                 resourceId,
                 new RunnerHost(cursorFile),
                 instance,

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives a device from the stored schedule and the clock. It sends no request. Python's {@code _schedule.py} is the same.
  * This object's monitor guards the state and its entries. No thread holds it during a request or a write.
+ * An edit of one entry takes constant time. {@link #applyEdits} must follow each series of them, before any request.
  */
 final class EffectSchedule {
     /** As the end of a DECLINING entry: no time makes the decline obsolete. */
@@ -104,6 +105,7 @@ final class EffectSchedule {
                             .collect(Collectors.toSet()));
         }
         boolean hasUnsavedChange = false;
+        boolean hasNewDecline = false;
         for (Entry entry : listLiveEntries()) {
             if (isUnreachable && !entry.isWarned) {
                 entry.isWarned = true;
@@ -112,17 +114,22 @@ final class EffectSchedule {
             }
             if (isStartDue(entry, monotonicMillis)) {
                 startEffect(entry, monotonicMillis);
-                hasUnsavedChange |= !entry.isStarted && entry.startAttemptCount >= MAX_START_ATTEMPTS;
+                hasNewDecline |= !entry.isStarted && entry.startAttemptCount >= MAX_START_ATTEMPTS;
             }
         }
+        if (hasNewDecline) {
+            runStops();
+        }
         // The reader may be blocked in a request, and no timer may wait for the disk.
-        if (hasUnsavedChange) {
+        if (hasUnsavedChange || hasNewDecline) {
             host.runInBackground(this::saveStateUnlessClosed);
         }
         long nowMillis = host.getWallMillis();
         long delayMillis = TIMER_INTERVAL_MILLIS;
         for (Entry entry : listLiveEntries()) {
-            long dueMillis = entry.getStartMillis() > nowMillis ? entry.getStartMillis() : entry.endMillis;
+            long dueMillis = entry.getStartMillis() > nowMillis
+                    ? Math.min(entry.getStartMillis(), entry.endMillis)
+                    : entry.endMillis;
             delayMillis = Math.min(delayMillis, isStartDue(entry, monotonicMillis) ? 0 : dueMillis - nowMillis);
         }
         return Math.max(1, delayMillis);
@@ -172,14 +179,18 @@ final class EffectSchedule {
         long nowMillis = host.getWallMillis();
         for (Entry entry : listLiveEntries()) {
             if (entry.endMillis <= nowMillis) {
-                boolean isAcknowledging = entry.phase == Phase.ACKNOWLEDGING;
-                Phase phase = isAcknowledging || entry.phase == Phase.UNCLAIMED ? Phase.MISSED : Phase.ENDED;
-                var endedEntry = new Entry(entry.effect, phase, entry.endMillis, "");
-                endedEntry.isVerified = entry.isVerified || isAcknowledging;
-                stopAndReplace(endedEntry);
+                endEntry(entry);
             }
         }
         state.stopIds.removeIf(effectId -> invokeCallback(device::onStop, effectId));
+    }
+
+    private void endEntry(Entry entry) {
+        boolean isAcknowledging = entry.phase == Phase.ACKNOWLEDGING;
+        Phase phase = isAcknowledging || entry.phase == Phase.UNCLAIMED ? Phase.MISSED : Phase.ENDED;
+        var endedEntry = new Entry(entry.effect, phase, entry.endMillis, "");
+        endedEntry.isVerified = entry.isVerified || isAcknowledging;
+        stopAndReplace(endedEntry);
     }
 
     private void stopAndReplace(Entry entry) {
@@ -367,23 +378,31 @@ final class EffectSchedule {
                 effect.getRoundId(), effect.getResource(), effect.getKw(), effect.getPricePerMwh(), effect.getWindow());
     }
 
+    /** Returns false once a timer or an edit has replaced or removed the entry. */
+    synchronized boolean hasEntry(Entry entry) {
+        return entry.equals(state.entries.get(entry.getId()));
+    }
+
     /** Returns whether the entry is still in the schedule. */
     synchronized boolean limitEnd(Entry entry, long endMillis) {
         entry.endMillis = Math.min(entry.endMillis, endMillis);
-        applyEdits();
-        return entry.equals(state.entries.get(entry.getId()));
+        boolean isCurrent = hasEntry(entry);
+        if (isCurrent && entry.endMillis <= host.getWallMillis()) {
+            endEntry(entry);
+            return false;
+        }
+        return isCurrent;
     }
 
     /** Has no effect if a timer has replaced the entry during the request. */
     synchronized void setPhase(Entry entry, Phase phase) {
-        if (entry.equals(state.entries.get(entry.getId()))) {
+        if (hasEntry(entry)) {
             entry.phase = phase;
             entry.isVerified = phase != Phase.PENDING && phase != Phase.ACKNOWLEDGING;
             entry.nextRequestMillis = 0;
             if (phase == Phase.UNCLAIMED || phase == Phase.SCHEDULED) {
                 announceEffect(entry);
             }
-            applyEdits();
         }
     }
 
@@ -392,7 +411,6 @@ final class EffectSchedule {
             if (entry.isLive()) {
                 state.stopIds.add(entry.getId());
             }
-            applyEdits();
         }
     }
 
@@ -403,10 +421,10 @@ final class EffectSchedule {
             length--;
         }
         stopAndReplace(new Entry(effect, Phase.DECLINING, endMillis, reason.substring(0, length)));
-        applyEdits();
     }
 
-    private void applyEdits() {
+    /** Runs the stops that the edits have caused, and wakes the timers. */
+    synchronized void applyEdits() {
         runStops();
         notifyAll();
     }

@@ -29,16 +29,31 @@ final class RetryingCall<Q, R> {
      * @param awaitsAnnouncement whether to retry while the organization does not know the round
      * @param isProvisional true for a response that is worth asking again for; the timeout returns the last of them
      * @param endsRetries true for a retryable error that is not worth another attempt
+     * @param hasFallback whether the first replica that lacks the method ends the call with {@link UnimplementedMethodException}
      */
     record Policy<R>(
             @Nullable FinalRefusals finalRefusals,
             boolean awaitsAnnouncement,
             Duration timeout,
             Predicate<R> isProvisional,
-            Predicate<ApiError> endsRetries) {
+            Predicate<ApiError> endsRetries,
+            boolean hasFallback) {
+        static <R> Policy<R> forWrite(
+                FinalRefusals finalRefusals,
+                Duration timeout,
+                Predicate<R> isProvisional,
+                Predicate<ApiError> endsRetries) {
+            return new Policy<>(finalRefusals, true, timeout, isProvisional, endsRetries, false);
+        }
+
+        static <R> Policy<R> forBatch(boolean isWrite, Duration timeout) {
+            return new Policy<>(
+                    isWrite ? FinalRefusals.NONE : null, false, timeout, ignored -> false, ignored -> false, true);
+        }
+
         static <R> Policy<R> forRead(Duration timeout, long waitMillis) {
             return new Policy<>(
-                    null, waitMillis > 0, timeout.plusMillis(waitMillis), ignored -> false, ignored -> false);
+                    null, waitMillis > 0, timeout.plusMillis(waitMillis), ignored -> false, ignored -> false, false);
         }
 
         boolean isWrite() {
@@ -66,7 +81,7 @@ final class RetryingCall<Q, R> {
     private volatile boolean timeoutElapsed;
     private volatile @Nullable List<R> provisionalResponses;
 
-    private RetryingCall(
+    RetryingCall(
             ReplicaPool pool,
             String token,
             MethodDescriptor<Q, R> method,
@@ -89,7 +104,12 @@ final class RetryingCall<Q, R> {
         return new RetryingCall<>(pool, token, method, requestSupplier, policy).start();
     }
 
-    private CompletableFuture<List<R>> start() {
+    /** Returns whether an attempt before the last may execute. Call it once the call has completed. */
+    boolean mayEarlierCopyExecute() {
+        return earlierCopyMayExecute;
+    }
+
+    CompletableFuture<List<R>> start() {
         CompletableFuture<List<R>> completion = scheduleTimeoutCheck(policy.timeout());
         startAttempt();
         return completion;
@@ -198,6 +218,11 @@ final class RetryingCall<Q, R> {
         }
 
         private void handleFailure(Status status, ApiError error) {
+            if (policy.hasFallback() && status.getCode() == Status.Code.UNIMPLEMENTED) {
+                channel.recordProgress();
+                result.completeExceptionally(new UnimplementedMethodException(error));
+                return;
+            }
             boolean unknownRound = error.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_ROUND;
             if (!CallErrors.shouldRetry(error, earlierCopyMayExecute)
                     || policy.endsRetries().test(error)

@@ -64,6 +64,8 @@ final class ScheduleState {
         /** The wall time of a single runner's final acknowledgement, or 0 if none is outstanding. */
         long confirmationMillis;
 
+        private String effectJson = "";
+
         Entry(Effect effect, Phase phase, long endMillis, String reason) {
             this.effect = effect;
             this.phase = phase;
@@ -73,6 +75,13 @@ final class ScheduleState {
 
         String getId() {
             return effect.getId();
+        }
+
+        String getEffectJson() {
+            if (effectJson.isEmpty()) {
+                effectJson = Json.print(effect);
+            }
+            return effectJson;
         }
 
         long getStartMillis() {
@@ -112,7 +121,7 @@ final class ScheduleState {
         StringJoiner lines = new StringJoiner("\n").add(cursor);
         for (Entry entry : entries.values()) {
             lines.add("effect " + entry.phase + " " + entry.endMillis + " instance=" + instance + " reason="
-                    + URLEncoder.encode(entry.reason, UTF_8) + " " + Json.print(entry.effect));
+                    + URLEncoder.encode(entry.reason, UTF_8) + " " + entry.getEffectJson());
         }
         if (recoveryMillis != 0) {
             lines.add("recovered " + recoveryMillis);

@@ -11,7 +11,9 @@ import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.proto.DeleteResourceRequest;
+import dev.troth.proto.DeliveryReportResult;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EffectResponseResult;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ExportRoundRequest;
@@ -82,6 +84,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every request is retried across the replicas until it has a definite result or the timeout elapses.
  * A write fails with {@link UnknownResultException} if it may take effect, and with another {@link ApiException} only if
  * it has none. {@link #await} turns any method into a blocking one.
+ *
+ * <p>A method that takes a list sends it in concurrent batches, so the items execute in no guaranteed order. Its future has
+ * each item's result or failure, in the list's order.
  */
 public final class TrothClient implements AutoCloseable {
     private static final Duration OUTCOME_POLL_WAIT = Duration.ofSeconds(10);
@@ -290,6 +295,18 @@ public final class TrothClient implements AutoCloseable {
                 .thenCompose(pledge -> reportFailureAsUnknown(verifyPledge(request, pledge)));
     }
 
+    /** As {@link #submitPledge} for each, on a {@link PledgeStream} of its own. */
+    public CompletableFuture<List<PledgeResponse>> submitPledges(List<SubmitPledgeRequest> requests) {
+        List<SubmitPledgeRequest> copy = List.copyOf(requests);
+        PledgeStream stream = openPledgeStream();
+        List<CompletableFuture<PledgeResponse>> responses =
+                copy.stream().map(stream::submit).toList();
+        return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((ignored, failure) -> stream.close())
+                .thenApply(ignored ->
+                        responses.stream().map(CompletableFuture::join).toList());
+    }
+
     public PledgeStream openPledgeStream() {
         return new PledgeStream(this, pool, token, timeout);
     }
@@ -304,6 +321,11 @@ public final class TrothClient implements AutoCloseable {
     public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
         return read(TrothGrpc.getGetPledgeMethod(), request)
                 .thenCompose(pledge -> verifyReportedTerms(request.getRoundId(), request.getName(), pledge));
+    }
+
+    /** As {@link #getPledge} for each. */
+    public CompletableFuture<List<BatchResult<Pledge>>> getPledges(List<GetPledgeRequest> requests) {
+        return sendBatches(BatchMethods.createLookupMethod(this), requests);
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(ListEffectsRequest request) {
@@ -332,6 +354,18 @@ public final class TrothClient implements AutoCloseable {
                 .thenCompose(pledge -> reportFailureAsUnknown(fetchHomeKeys(pledge.getRoundId())
                         .exceptionally(ignored -> false)
                         .thenCompose(ignored -> verifyEffectResponse(request, pledge))));
+    }
+
+    /** As {@link #respondToEffect} for each, but it reads no receipt. Deliver nothing whose result has {@code condition_lost}. */
+    public CompletableFuture<List<BatchResult<EffectResponseResult>>> respondToEffects(
+            List<RespondToEffectRequest> requests) {
+        return sendBatches(BatchMethods.createResponseMethod(this), requests);
+    }
+
+    /** As {@link #reportDelivery} for each. */
+    public CompletableFuture<List<BatchResult<DeliveryReportResult>>> reportDeliveries(
+            List<ReportDeliveryRequest> requests) {
+        return sendBatches(BatchMethods.createDeliveryMethod(this), requests);
     }
 
     /** A correction needs the previous {@code delivery_version} as {@code if_version}. */
@@ -420,7 +454,7 @@ public final class TrothClient implements AutoCloseable {
         return call(
                 TrothGrpc.getDeclareDiskIntactMethod(),
                 () -> request,
-                new RetryingCall.Policy<>(FinalRefusals.NONE, true, timeout, ignored -> false, endsRetries));
+                RetryingCall.Policy.forWrite(FinalRefusals.NONE, timeout, ignored -> false, endsRetries));
     }
 
     public CompletableFuture<ListBlocksResponse> listBlocks(ListBlocksRequest request) {
@@ -538,7 +572,7 @@ public final class TrothClient implements AutoCloseable {
                                         .build()));
     }
 
-    private CompletableFuture<Pledge> verifyReportedTerms(String roundId, String name, Pledge pledge) {
+    CompletableFuture<Pledge> verifyReportedTerms(String roundId, String name, Pledge pledge) {
         var request = SubmitPledgeRequest.newBuilder().setRoundId(roundId).setName(name);
         return fetchHomeKeys(roundId)
                 .thenCompose(ignored ->
@@ -567,6 +601,13 @@ public final class TrothClient implements AutoCloseable {
         });
     }
 
+    private <I extends Message, T> CompletableFuture<List<BatchResult<T>>> sendBatches(
+            BatchMethod<I, T, ?, ?> method, List<I> items) {
+        List<I> copy = List.copyOf(items);
+        return CompletableFuture.supplyAsync(
+                () -> new BatchCall<>(pool, token, timeout, method).sendItems(copy), Thread::startVirtualThread);
+    }
+
     private <Q extends Message, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
         return readWithWait(method, 0, ignored -> request);
     }
@@ -583,7 +624,7 @@ public final class TrothClient implements AutoCloseable {
         return call(method, requestSupplier, RetryingCall.Policy.forRead(timeout, waitMillis));
     }
 
-    private <Q extends Message, R> CompletableFuture<R> write(
+    <Q extends Message, R> CompletableFuture<R> write(
             MethodDescriptor<Q, R> method, Q request, FinalRefusals finalRefusals) {
         return write(method, request, finalRefusals, ignored -> false);
     }
@@ -593,7 +634,7 @@ public final class TrothClient implements AutoCloseable {
         return call(
                 method,
                 () -> request,
-                new RetryingCall.Policy<>(finalRefusals, true, timeout, isProvisional, ignored -> false));
+                RetryingCall.Policy.forWrite(finalRefusals, timeout, isProvisional, ignored -> false));
     }
 
     private <Q extends Message, R> CompletableFuture<R> call(

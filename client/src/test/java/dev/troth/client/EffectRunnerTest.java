@@ -13,6 +13,7 @@ import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiErrors;
+import dev.troth.protocol.BatchResults;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -177,8 +178,13 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
         var api = new EffectReader.Api(
                 ReplicaStatus::getDefaultInstance,
                 request -> request.getActive() ? ListEffectsResponse.getDefaultInstance() : readFeed.apply(request),
-                request -> log.getPledge("own:" + request.getName()).build(),
-                request -> log.applyResponse(request, System.currentTimeMillis()));
+                requests -> RunnerSimulation.executeBatch(
+                        requests,
+                        request -> log.getPledge("own:" + request.getName()).build()),
+                requests -> RunnerSimulation.executeBatch(
+                        requests,
+                        request -> BatchResults.createResponseResult(
+                                log.applyResponse(request, System.currentTimeMillis()))));
         return new EffectRunner(api, RESOURCE_ID, new RunnerHost(getCursorFile()), "", this);
     }
 

@@ -1,7 +1,5 @@
 package dev.troth.client;
 
-import dev.troth.proto.GetAdmissionRequest;
-import dev.troth.proto.Receipt;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
@@ -10,6 +8,7 @@ import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
+import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetRoundRequest;
@@ -29,6 +28,7 @@ import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;

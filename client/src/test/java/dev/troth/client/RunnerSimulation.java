@@ -7,6 +7,7 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectResponseResult;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
@@ -18,9 +19,11 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
+import dev.troth.protocol.BatchResults;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +106,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
     }
 
     RunnerSimulation runScenario() {
-        var api = new EffectReader.Api(this::getStatus, this::listEffects, this::getPledge, this::respondToEffect);
+        var api = new EffectReader.Api(this::getStatus, this::listEffects, this::getPledges, this::respondToEffects);
         applyCommands();
         while (second < DURATION_SECONDS) {
             try {
@@ -333,12 +337,37 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
                 : page.toBuilder().clearWarnings().build();
     }
 
-    private Pledge getPledge(GetPledgeRequest request) {
-        if (flags.contains("slow history") && request.getName().startsWith("old")) {
-            advanceSecond();
+    private <Q, R> List<BatchResult<R>> serveBatch(List<Q> requests, Function<Q, R> executeItem) {
+        try {
+            return serveRequest(() -> executeBatch(requests, executeItem));
+        } catch (ApiException e) {
+            return Collections.nCopies(requests.size(), BatchResult.ofFailure(e));
         }
-        Pledge pledge =
-                serveRequest(() -> log.getPledge("own:" + request.getName()).build());
+    }
+
+    static <Q, R> List<BatchResult<R>> executeBatch(List<Q> requests, Function<Q, R> executeItem) {
+        List<BatchResult<R>> results = new ArrayList<>();
+        for (Q request : requests) {
+            try {
+                results.add(BatchResult.ofValue(executeItem.apply(request)));
+            } catch (ApiException e) {
+                results.add(BatchResult.ofFailure(e));
+            }
+        }
+        return results;
+    }
+
+    private List<BatchResult<Pledge>> getPledges(List<GetPledgeRequest> requests) {
+        for (GetPledgeRequest request : requests) {
+            if (flags.contains("slow history") && request.getName().startsWith("old")) {
+                advanceSecond();
+            }
+        }
+        return serveBatch(requests, this::getPledge);
+    }
+
+    private Pledge getPledge(GetPledgeRequest request) {
+        Pledge pledge = log.getPledge("own:" + request.getName()).build();
         fetchedIds.add("own:" + request.getName());
         if (flags.contains("unverifiable " + request.getName())) {
             throw new InvalidReceiptException(request.getRoundId(), "no receipt");
@@ -346,29 +375,33 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
         return pledge;
     }
 
-    private Pledge respondToEffect(RespondToEffectRequest request) {
-        return serveRequest(() -> {
-            if ((request.getValidForMillis() != 0 || !request.getIfCursor().isEmpty()) && rulesVersion < 5) {
-                throw new AssertionError("valid_for or if_cursor was sent at rules_version=" + rulesVersion);
-            }
-            log.requireCurrentCursor(request.getIfCursor());
-            boolean wasExpired = log.getPledge(request.getEffectId()).getAcknowledgementExpired();
-            Pledge pledge = log.applyResponse(request, toMillis(second));
-            if (request.getResponse() == EFFECT_RESPONSE_DECLINED) {
-                declinedIds.add(request.getEffectId());
-            }
-            if (fetchedIds.remove(request.getEffectId()) || request.getResponse() == EFFECT_RESPONSE_DECLINED) {
-                recordEvent(request.getResponse() + " " + request.getEffectId() + " " + request.getInstance());
-            }
-            if (wasExpired && !pledge.getAcknowledgementExpired()) {
-                recordEvent("renewed " + request.getEffectId());
-            }
-            if (flags.remove("cut_after_response")) {
-                applyCommand("link down");
-                throw createError(ErrorCode.ERROR_CODE_UNAVAILABLE);
-            }
-            return pledge;
-        });
+    private List<BatchResult<EffectResponseResult>> respondToEffects(List<RespondToEffectRequest> requests) {
+        List<BatchResult<EffectResponseResult>> results = serveBatch(requests, this::respondToEffect);
+        if (results.getFirst().isSuccess() && flags.remove("cut_after_response")) {
+            applyCommand("link down");
+            return Collections.nCopies(
+                    requests.size(), BatchResult.ofFailure(createError(ErrorCode.ERROR_CODE_UNAVAILABLE)));
+        }
+        return results;
+    }
+
+    private EffectResponseResult respondToEffect(RespondToEffectRequest request) {
+        if ((request.getValidForMillis() != 0 || !request.getIfCursor().isEmpty()) && rulesVersion < 5) {
+            throw new AssertionError("valid_for or if_cursor was sent at rules_version=" + rulesVersion);
+        }
+        log.requireCurrentCursor(request.getIfCursor());
+        boolean wasExpired = log.getPledge(request.getEffectId()).getAcknowledgementExpired();
+        Pledge pledge = log.applyResponse(request, toMillis(second));
+        if (request.getResponse() == EFFECT_RESPONSE_DECLINED) {
+            declinedIds.add(request.getEffectId());
+        }
+        if (fetchedIds.remove(request.getEffectId()) || request.getResponse() == EFFECT_RESPONSE_DECLINED) {
+            recordEvent(request.getResponse() + " " + request.getEffectId() + " " + request.getInstance());
+        }
+        if (wasExpired && !pledge.getAcknowledgementExpired()) {
+            recordEvent("renewed " + request.getEffectId());
+        }
+        return BatchResults.createResponseResult(pledge);
     }
 
     @Override

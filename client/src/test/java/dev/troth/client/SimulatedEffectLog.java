@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** An organization's effects, pledges and feed, for one resource. A cursor is a position in the feed. */
@@ -74,7 +73,11 @@ final class SimulatedEffectLog {
     }
 
     Pledge.Builder getPledge(String effectId) {
-        return Objects.requireNonNull(pledges.get(effectId));
+        Pledge.Builder pledge = pledges.get(effectId);
+        if (pledge == null) {
+            throw ApiErrors.createException(ErrorCode.ERROR_CODE_NOT_FOUND, effectId);
+        }
+        return pledge;
     }
 
     void declineEffect(String effectId) {

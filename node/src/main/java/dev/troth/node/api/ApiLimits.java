@@ -1,5 +1,7 @@
 package dev.troth.node.api;
 
+import dev.troth.proto.ErrorCode;
+import dev.troth.protocol.ApiErrors;
 import java.time.Duration;
 
 /** The limits and timeouts of the API. {@code Limits} has those on the contents of a command. */
@@ -14,7 +16,11 @@ public final class ApiLimits {
     /** Bounds the objects that parsing a JSON body creates. The largest valid request has about 57,000. */
     public static final int MAX_JSON_SEPARATOR_COUNT = 250_000;
 
-    public static final int MAX_PLEDGES_PER_BATCH = 10_000;
+    /** Of pledges, responses to effects, or delivery reports. */
+    public static final int MAX_BATCH_SIZE = 10_000;
+
+    /** Each lookup may read the disk on the fold thread. */
+    static final int MAX_LOOKUP_BATCH_SIZE = 1_000;
 
     /** A page ends early at this size, but always has one item. */
     public static final int MAX_PAGE_BYTES = 2 << 20;
@@ -31,4 +37,12 @@ public final class ApiLimits {
     static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(1_500);
 
     private ApiLimits() {}
+
+    /** Throws TOO_LARGE, naming the field. */
+    public static void requireBatchSize(String fieldName, int size, int maxSize) {
+        if (size > maxSize) {
+            throw ApiErrors.createException(
+                    ErrorCode.ERROR_CODE_TOO_LARGE, fieldName + " has " + size + " elements; the limit is " + maxSize);
+        }
+    }
 }

@@ -3,9 +3,13 @@ package dev.troth.node.api;
 import com.google.protobuf.Message;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
+import dev.troth.proto.GetPledgeResult;
+import dev.troth.proto.GetPledgesResponse;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Round;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Estimates of the peak heap, in bytes, that a request or a response occupies. */
 public final class RequestCosts {
@@ -21,6 +25,9 @@ public final class RequestCosts {
 
     /** One pledge in flight, without its serialized request. */
     private static final long PLEDGE_COST = 1 << 10;
+
+    /** One parsed response or report of a batch, and its result. */
+    private static final long EFFECT_ITEM_COST = 512;
 
     /** A condition that is a list is five objects, however short its encoding. */
     private static final long CONDITION_NODE_COST = 160;
@@ -61,13 +68,26 @@ public final class RequestCosts {
         return capCost(REQUEST_COST + COST_PER_COMMAND_BYTE * command.getSerializedSize() + STRING_COST * stringCount);
     }
 
+    /** For responses to effects, or delivery reports, with their results. */
+    static long estimateEffectBatch(Message request, int itemCount) {
+        return REQUEST_COST + COST_PER_COMMAND_BYTE * request.getSerializedSize() + EFFECT_ITEM_COST * itemCount;
+    }
+
+    /** The pledges that it decodes, and their receipts. */
+    static long estimateLookups(Message request, int itemCount) {
+        return estimateEffectBatch(request, itemCount) + 2 * PLEDGE_COST * itemCount;
+    }
+
     /** For a response that is not yet encoded. */
     public static long estimateResponse(Message response) {
-        long nodeCount = response instanceof Round round
-                ? round.getPledgesList().stream()
-                        .mapToLong(pledge -> countNodes(pledge.getTerms().getCondition()))
-                        .sum()
-                : 0;
+        Stream<Pledge> pledges = switch (response) {
+            case Round round -> round.getPledgesList().stream();
+            case GetPledgesResponse lookups -> lookups.getResultsList().stream().map(GetPledgeResult::getPledge);
+            default -> Stream.empty();
+        };
+        long nodeCount = pledges.mapToLong(
+                        pledge -> countNodes(pledge.getTerms().getCondition()))
+                .sum();
         return COST_PER_RESPONSE_BYTE * response.getSerializedSize() + CONDITION_NODE_COST * nodeCount;
     }
 

@@ -11,15 +11,11 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.CheckResourceResponse;
 import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
-import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListRoundsResponse;
-import dev.troth.proto.MessageLocation;
-import dev.troth.proto.Offer;
-import dev.troth.proto.Pledge;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Resource;
@@ -30,7 +26,6 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,7 +34,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads of resources, pledges and lists of rounds, filtered to what the caller may see. */
+/** Answers reads of resources and lists of rounds, filtered to what the caller may see. */
 final class StateReads {
     /** In microseconds. A longer check of a resource waits in the {@link ScanQueue}. */
     private static final long MAX_UNQUEUED_CHECK_WORK = 500;
@@ -57,8 +52,6 @@ final class StateReads {
     private final Executor smallViewExecutor;
     private final Executor bulkExecutor;
     private final ReceiptReader receipts;
-    private final PledgeDecoder decoder;
-    private final ArchivedOffers offers;
     private final EffectHistoryReader effectHistory;
     private final FormerAgentReads formerReads;
 
@@ -77,8 +70,6 @@ final class StateReads {
         this.smallViewExecutor = smallViewExecutor;
         this.bulkExecutor = bulkExecutor;
         this.receipts = receipts;
-        this.decoder = new PledgeDecoder(bulkExecutor);
-        this.offers = new ArchivedOffers(replica, bulkExecutor);
         this.effectHistory = new EffectHistoryReader(replica, bulkExecutor);
     }
 
@@ -212,45 +203,6 @@ final class StateReads {
                                     limit);
                         },
                         queryExecutor);
-    }
-
-    CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
-        Parameters.requireId("round_id", request.getRoundId());
-        Parameters.requireName("name", request.getName());
-        return read(caller, request.getStale(), queries -> queries.getPledge(request.getName()), (view, scope) -> {
-            String id = Identifiers.join(replica.getOrganizationId(), request.getName());
-            if (view == null) {
-                throw createUnknownPledgeException(request.getRoundId(), id);
-            }
-            return decoder.decodePledge(view).thenCompose(pledge -> {
-                String resourceId = pledge.getTerms().getResource();
-                if (!FormerAgentReads.isVisible(
-                        view, formerReads.getRemovals(caller).get(resourceId))) {
-                    scope.require(resourceId, "the resource of pledge " + id);
-                }
-                if (!pledge.getRoundId().equals(request.getRoundId())) {
-                    throw createUnknownPledgeException(request.getRoundId(), id);
-                }
-                MessageLocation answer = view.getAnswerLocation();
-                return request.getWithProduct() && answer != null
-                        ? readProduct(pledge, answer.getHeight())
-                                .thenCompose(product -> receipts.addReceipt(
-                                        pledge.toBuilder().setProduct(product).build(), view))
-                        : receipts.addReceipt(pledge, view);
-            });
-        });
-    }
-
-    private CompletableFuture<String> readProduct(Pledge pledge, long answerHeight) {
-        return pledge.getOtherProduct()
-                ? offers.readOffer(pledge, answerHeight).thenApply(Offer::getProduct)
-                : replica.read(true, queries -> Objects.requireNonNull(queries.getRoundSummary(pledge.getRoundId())))
-                        .thenApplyAsync(round -> round.toProto().getTerms().getProduct(), queryExecutor);
-    }
-
-    private static ApiException createUnknownPledgeException(String roundId, String pledgeId) {
-        return ApiErrors.createException(
-                ErrorCode.ERROR_CODE_NOT_FOUND, "round " + roundId + " has no pledge " + pledgeId);
     }
 
     /** Runs {@code query} on the fold thread and {@code continuation} on the query executor. */

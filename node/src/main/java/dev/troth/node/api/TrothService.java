@@ -4,7 +4,6 @@ import static dev.troth.node.api.RequestCosts.ARCHIVE_COST;
 import static dev.troth.node.api.RequestCosts.REQUEST_COST;
 import static java.util.Objects.requireNonNull;
 
-import dev.troth.core.block.ChainState;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.view.CommandResult;
 import dev.troth.ledger.event.BlockEvents;
@@ -33,12 +32,13 @@ import dev.troth.proto.DeclineResourceRequest;
 import dev.troth.proto.DeclineResourceResponse;
 import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EndRoundRequest;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Event;
 import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetPledgesRequest;
+import dev.troth.proto.GetPledgesResponse;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
@@ -61,15 +61,21 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeBatch;
+import dev.troth.proto.PledgeResultBatch;
 import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaStatus;
+import dev.troth.proto.ReportDeliveriesRequest;
+import dev.troth.proto.ReportDeliveriesResponse;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.ReportDeliveryResponse;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RestoreResourceRequest;
+import dev.troth.proto.RespondToEffectsRequest;
+import dev.troth.proto.RespondToEffectsResponse;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
@@ -79,14 +85,15 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Token;
 import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
-import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The client API of one replica, with one method for each RPC of {@code api.proto}. Any thread may call it. A future
@@ -112,6 +119,8 @@ public final class TrothService {
 
     private final PledgeDecoder decoder;
     private final StateReads stateReads;
+    private final PledgeReads pledgeReads;
+    private final EffectCommands effectCommands;
     private final RoundReads roundReads;
     private final RecoveryFence recoveryFence;
     private final EffectReads effectReads;
@@ -168,6 +177,8 @@ public final class TrothService {
         decoder = new PledgeDecoder(bulkExecutor);
         var formerReads = new FormerAgentReads(replica, formerAgents, queryExecutor);
         stateReads = new StateReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts, formerReads);
+        pledgeReads = new PledgeReads(replica, queryExecutor, smallViewExecutor, bulkExecutor, receipts, formerReads);
+        effectCommands = new EffectCommands(replica, access, commands, recoveryFence, smallViewExecutor, decoder);
         roundReads = new RoundReads(replica, executor, smallViewExecutor, bulkExecutor, receipts, roundWaiters);
         var scopes = new ScopeCache(replica.getHistory().getCertifiedHeight());
         effectReads = new EffectReads(
@@ -261,12 +272,13 @@ public final class TrothService {
     }
 
     public CompletableFuture<Resource> deleteResource(Caller caller, DeleteResourceRequest request) {
-        if (predatesContingencies()) {
-            return refuseUntilActivation("deleting a resource");
-        }
-        return commands.execute(
-                        caller, Permission.ADMINISTER, Command.newBuilder().setDeleteResource(request))
-                .thenApply(result -> ((CommandResult.OfResource) result).resource());
+        return runWithContingencies(
+                "deleting a resource",
+                () -> commands.execute(
+                                caller,
+                                Permission.ADMINISTER,
+                                Command.newBuilder().setDeleteResource(request))
+                        .thenApply(result -> ((CommandResult.OfResource) result).resource()));
     }
 
     public CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
@@ -300,10 +312,9 @@ public final class TrothService {
     }
 
     public CompletableFuture<Round> endRound(Caller caller, EndRoundRequest request) {
-        if (predatesContingencies()) {
-            return refuseUntilActivation("ending a round");
-        }
-        return executeOnRound(caller, Command.newBuilder().setEndRound(request));
+        return runWithContingencies(
+                "ending a round",
+                () -> executeOnRound(caller, Command.newBuilder().setEndRound(request)));
     }
 
     public CompletableFuture<Round> getRound(Caller caller, GetRoundRequest request) {
@@ -348,6 +359,29 @@ public final class TrothService {
                 Command.newBuilder().setSubmitPledge(request).build());
     }
 
+    /** As {@link #submitPledge} for each pledge. A refusal of one pledge is its result. */
+    public CompletableFuture<PledgeResultBatch> submitPledges(Caller caller, PledgeBatch batch) {
+        return Futures.call(() -> {
+            ApiLimits.requireBatchSize("pledges", batch.getPledgesCount(), ApiLimits.MAX_BATCH_SIZE);
+            var sink = new BatchPledgeSink(batch.getPledgesCount());
+            var group = new PledgeCall.Group(caller, sink);
+            List<PledgeCall.Submission> submissions = new ArrayList<>();
+            long costBytes = REQUEST_COST;
+            for (SubmitPledgeRequest request : batch.getPledgesList()) {
+                Command command = Command.newBuilder().setSubmitPledge(request).build();
+                costBytes += RequestCosts.estimatePledge(command);
+                submissions.add(group.add(command, submissions.size(), 0));
+            }
+            return access.runCommand(caller, Permission.USE_RESOURCES, costBytes, () -> {
+                if (submissions.isEmpty()) {
+                    return CompletableFuture.completedFuture(PledgeResultBatch.getDefaultInstance());
+                }
+                pledges.dispatch(group, submissions);
+                return sink.getResponse();
+            });
+        });
+    }
+
     /** Throws {@link ApiException} if the stream is refused. */
     public PledgeIntake streamPledges(Caller caller, ResponseStream<EncodedResults> output) {
         access.openStream(caller, Permission.USE_RESOURCES, REQUEST_COST, output);
@@ -367,7 +401,15 @@ public final class TrothService {
     }
 
     public CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
-        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> stateReads.getPledge(caller, request));
+        return access.runRead(caller, Permission.READ, REQUEST_COST, () -> pledgeReads.getPledge(caller, request));
+    }
+
+    public CompletableFuture<GetPledgesResponse> getPledges(Caller caller, GetPledgesRequest request) {
+        return Futures.call(() -> {
+            ApiLimits.requireBatchSize("pledges", request.getPledgesCount(), ApiLimits.MAX_LOOKUP_BATCH_SIZE);
+            long costBytes = RequestCosts.estimateLookups(request, request.getPledgesCount());
+            return access.runRead(caller, Permission.READ, costBytes, () -> pledgeReads.getPledges(caller, request));
+        });
     }
 
     public CompletableFuture<ListEffectsResponse> listEffects(Caller caller, ListEffectsRequest request) {
@@ -391,36 +433,21 @@ public final class TrothService {
     }
 
     public CompletableFuture<Pledge> respondToEffect(Caller caller, RespondToEffectRequest request) {
-        if (!request.getInstance().isEmpty() && predatesContingencies()) {
-            return refuseUntilActivation("instance");
-        }
-        if (request.getValidForMillis() != 0 && lacksFeature(Feature.ACKNOWLEDGEMENT_EXPIRY)) {
-            return refuseUntilActivation("valid_for", Feature.ACKNOWLEDGEMENT_EXPIRY);
-        }
-        var command =
-                Command.newBuilder().setRespondToEffect(request.toBuilder().clearIfCursor());
-        CompletableFuture<CommandResult> response = request.getIfCursor().isEmpty()
-                ? commands.execute(caller, Permission.RESPOND, command)
-                : commands.executeAfterCheck(
-                        caller,
-                        Permission.RESPOND,
-                        command,
-                        () -> recoveryFence.requireCurrentCursor(replica.getOrganizationId(), request.getIfCursor()));
-        return response.thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()));
+        return effectCommands.respondToEffect(caller, request);
+    }
+
+    public CompletableFuture<RespondToEffectsResponse> respondToEffects(
+            Caller caller, RespondToEffectsRequest request) {
+        return Futures.call(() -> effectCommands.respondToEffects(caller, request));
     }
 
     public CompletableFuture<ReportDeliveryResponse> reportDelivery(Caller caller, ReportDeliveryRequest request) {
-        if (predatesContingencies()) {
-            return refuseUntilActivation("a delivery report");
-        }
-        return commands.execute(
-                        caller, Permission.USE_RESOURCES, Command.newBuilder().setReportDelivery(request))
-                .thenCompose(result -> decoder.decodePledge(((CommandResult.OfPledge) result).pledge()))
-                .thenApply(pledge -> ReportDeliveryResponse.newBuilder()
-                        .setEffectId(pledge.getId())
-                        .setDeliveredKwh(pledge.getDeliveredKwh())
-                        .setDeliveryVersion(pledge.getDeliveryVersion())
-                        .build());
+        return effectCommands.reportDelivery(caller, request);
+    }
+
+    public CompletableFuture<ReportDeliveriesResponse> reportDeliveries(
+            Caller caller, ReportDeliveriesRequest request) {
+        return Futures.call(() -> effectCommands.reportDeliveries(caller, request));
     }
 
     public CompletableFuture<DeclineResourceResponse> declineResource(Caller caller, DeclineResourceRequest request) {
@@ -436,33 +463,10 @@ public final class TrothService {
                 caller, Permission.RESPOND, REQUEST_COST, () -> ResourceOutage.restoreResource(this, caller, request));
     }
 
-    /** An older block would ignore the command or the field. */
-    private boolean predatesContingencies() {
-        return lacksFeature(Feature.CONTINGENCIES);
-    }
-
-    private boolean lacksFeature(Feature feature) {
-        ChainState chain = replica.getHistory().getChainState();
-        return chain != null && !chain.getRules().has(feature);
-    }
-
-    private <T> CompletableFuture<T> refuseUntilActivation(String subject) {
-        return refuseUntilActivation(subject, Feature.CONTINGENCIES);
-    }
-
-    /** The refusal is definite only after a linearizable read, because this replica may lag behind the activation. */
-    private <T> CompletableFuture<T> refuseUntilActivation(String subject, Feature feature) {
-        String version = "rules version " + feature.getFirstVersion();
-        return replica.read(false, _ -> true)
-                .thenCompose(_ -> CompletableFuture.failedFuture(
-                        lacksFeature(feature)
-                                ? ApiErrors.createException(
-                                        ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
-                                        subject + " needs " + version
-                                                + "; this organization has not activated that version yet")
-                                : ApiErrors.createException(
-                                        ErrorCode.ERROR_CODE_UNAVAILABLE,
-                                        version + " became active during the request")));
+    /** Runs {@code command} unless the organization's rules version would ignore it. */
+    private <T> CompletableFuture<T> runWithContingencies(String subject, Supplier<CompletableFuture<T>> command) {
+        var requirement = new FeatureRequirement(subject, Feature.CONTINGENCIES);
+        return requirement.isUnmet(replica) ? requirement.refuseAfterRead(replica) : command.get();
     }
 
     public CompletableFuture<Token> createToken(Caller caller, CreateTokenRequest request) {
@@ -531,9 +535,8 @@ public final class TrothService {
     }
 
     public CompletableFuture<Retirement> retireOrganization(Caller caller, RetireOrganizationRequest request) {
-        return predatesContingencies()
-                ? refuseUntilActivation("retiring an organization")
-                : administration.retireOrganization(caller, request);
+        return runWithContingencies(
+                "retiring an organization", () -> administration.retireOrganization(caller, request));
     }
 
     /** The result is valid for {@link #declareDiskIntact} only. */

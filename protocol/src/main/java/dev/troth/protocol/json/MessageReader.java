@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import dev.troth.proto.Condition;
 import dev.troth.proto.JsonForm;
+import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiException;
 import java.io.IOException;
 import java.util.HashSet;
@@ -91,6 +92,10 @@ final class MessageReader {
             return ScalarValues.parse(field, path, parser.getText());
         }
         Message.Builder child = owner.newBuilderForField(field.descriptor());
+        if (child instanceof SubmitPledgeRequest.Builder) {
+            // The limit applies to each pledge of a batch.
+            conditionNodeCount = 0;
+        }
         if (child instanceof Condition.Builder && ++conditionNodeCount > maxConditionNodeCount) {
             throw InputErrors.createConditionSizeError(path, maxConditionNodeCount);
         }

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.Condition;
+import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
@@ -58,6 +59,10 @@ final class ConditionNodeCounter {
                 continue;
             }
             int outerLimit = input.pushLimit(input.readRawVarint32());
+            if (field.getMessageType().equals(SubmitPledgeRequest.getDescriptor())) {
+                // The limit applies to each pledge of a batch.
+                nodeCount = 0;
+            }
             boolean isNode = field.getMessageType().equals(Condition.getDescriptor());
             String path = isNode && ++nodeCount > Limits.MAX_CONDITION_NODES
                     ? ""

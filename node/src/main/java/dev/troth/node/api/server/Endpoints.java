@@ -16,6 +16,7 @@ import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetFederationRequest;
 import dev.troth.proto.GetPledgeRequest;
+import dev.troth.proto.GetPledgesRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
@@ -29,10 +30,13 @@ import dev.troth.proto.ListTokensRequest;
 import dev.troth.proto.MembershipProto;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
+import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.ReportDeliveriesRequest;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RestoreResourceRequest;
+import dev.troth.proto.RespondToEffectsRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.ScrubArchiveRequest;
@@ -107,6 +111,25 @@ final class Endpoints {
                     WithdrawPledgeRequest.getDefaultInstance(),
                     TrothService::withdrawPledge),
             create("GetPledge", GET, PLEDGE, GetPledgeRequest.getDefaultInstance(), TrothService::getPledge),
+            create("SubmitPledges", POST, "/v1/pledges", PledgeBatch.getDefaultInstance(), TrothService::submitPledges),
+            create(
+                    "GetPledges",
+                    POST,
+                    "/v1/pledge-lookups",
+                    GetPledgesRequest.getDefaultInstance(),
+                    TrothService::getPledges),
+            create(
+                    "RespondToEffects",
+                    POST,
+                    "/v1/effect-responses",
+                    RespondToEffectsRequest.getDefaultInstance(),
+                    TrothService::respondToEffects),
+            create(
+                    "ReportDeliveries",
+                    POST,
+                    "/v1/delivery-reports",
+                    ReportDeliveriesRequest.getDefaultInstance(),
+                    TrothService::reportDeliveries),
             create(
                     "ListEffects",
                     GET,

@@ -4,9 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.troth.node.api.ApiLimits;
 import dev.troth.proto.ApiError;
-import dev.troth.proto.ErrorCode;
 import dev.troth.proto.PledgeBatch;
-import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
@@ -71,11 +69,7 @@ final class PledgeBatchSlices {
         } catch (IOException e) {
             throw GrpcPayloads.createMalformedError(e);
         }
-        if (pledgeCount > ApiLimits.MAX_PLEDGES_PER_BATCH) {
-            throw ApiErrors.createException(
-                    ErrorCode.ERROR_CODE_TOO_LARGE,
-                    "pledges has " + pledgeCount + " elements; the limit is " + ApiLimits.MAX_PLEDGES_PER_BATCH);
-        }
+        ApiLimits.requireBatchSize("pledges", pledgeCount, ApiLimits.MAX_BATCH_SIZE);
         ends.add(new SliceEnd(bytes.length, null));
         return ends;
     }
