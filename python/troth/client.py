@@ -356,7 +356,7 @@ class Client:
 
     def restore_resource(self, name: str, window: Window) -> Resource:
         """Ends an outage for `window`, so that the resource admits pledges there again."""
-        request = Request("POST", _build_target("resources", name, "restore"), "id", {"window": window})
+        request = Request("POST", build_target("resources", name, "restore"), "id", {"window": window})
         return cast(Resource, self._send_request(request))
 
     def _await_home_answer(self, request: Request, is_pending: Callable[[Pledge], bool]) -> Pledge:

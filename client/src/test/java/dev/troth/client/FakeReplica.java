@@ -5,6 +5,7 @@ import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectNotice;
+import dev.troth.proto.EffectResponseResult;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
@@ -32,6 +33,8 @@ import dev.troth.proto.Receipt;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RespondToEffectRequest;
+import dev.troth.proto.RespondToEffectsRequest;
+import dev.troth.proto.RespondToEffectsResponse;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundOutcome;
 import dev.troth.proto.SubmitPledgeRequest;
@@ -92,6 +95,11 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     volatile Function<ProveMembershipRequest, MembershipProof> membershipHandler =
             _ -> MembershipProof.getDefaultInstance();
     volatile Pledge effectResponse = ACCEPTED;
+    /** The default is that of release 0.5.0. */
+    volatile Function<List<RespondToEffectRequest>, List<EffectResponseResult>> responseBatchHandler = _ -> {
+        throw Status.UNIMPLEMENTED.asRuntimeException();
+    };
+
     volatile Supplier<Round> roundHandler = Round::getDefaultInstance;
     volatile Supplier<Federation> federationHandler = Federation::getDefaultInstance;
 
@@ -189,6 +197,15 @@ final class FakeReplica extends TrothGrpc.TrothImplBase {
     @Override
     public void respondToEffect(RespondToEffectRequest request, StreamObserver<Pledge> response) {
         answer(response, () -> effectResponse);
+    }
+
+    @Override
+    public void respondToEffects(RespondToEffectsRequest request, StreamObserver<RespondToEffectsResponse> response) {
+        answer(
+                response,
+                () -> RespondToEffectsResponse.newBuilder()
+                        .addAllResults(responseBatchHandler.apply(request.getResponsesList()))
+                        .build());
     }
 
     @Override
