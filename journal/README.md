@@ -33,6 +33,8 @@
 
 ## Resources and escrow
 
+- [pooled-grant-schema](pooled-grant-schema.md): one grant for each home, deadline and resource, as cumulative step functions.
+
 [admin-put-lifts-limits](admin-put-lifts-limits.md), [budget-changes](budget-changes.md), [departure-waits-for-uncommitted-window](departure-waits-for-uncommitted-window.md),
 [device-fleets](device-fleets.md), [discarded-energy-locks](discarded-energy-locks.md), [empty-grant-blocks-deletion](empty-grant-blocks-deletion.md),
 [energy-history](energy-history.md), [escrow-fold](escrow-fold.md), [escrow-limits](escrow-limits.md), [final-refusal-beside-grants](final-refusal-beside-grants.md),
