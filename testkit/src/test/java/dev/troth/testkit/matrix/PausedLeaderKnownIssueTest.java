@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Passes while the fault exists. See the known issues in README.md. */
+/** Passes while the fault exists. See docs/known-issues.md. */
 @Tag("known-issue")
 class PausedLeaderKnownIssueTest {
     @Test

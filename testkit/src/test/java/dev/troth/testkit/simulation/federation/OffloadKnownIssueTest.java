@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Each test passes while its fault exists. See the known issues in README.md. */
+/** Each test passes while its fault exists. See docs/known-issues.md. */
 @Tag("known-issue")
 class OffloadKnownIssueTest extends OffloadScenario {
     @Override
