@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
 
@@ -52,7 +53,7 @@ final class Database implements AutoCloseable {
         });
     }
 
-    void execute(String sql, Object... parameters) {
+    void execute(String sql, @Nullable Object... parameters) {
         run(() -> bind(sql, parameters).executeUpdate());
     }
 
@@ -77,7 +78,7 @@ final class Database implements AutoCloseable {
         });
     }
 
-    private PreparedStatement bind(String sql, Object... parameters) throws SQLException {
+    private PreparedStatement bind(String sql, @Nullable Object... parameters) throws SQLException {
         PreparedStatement statement = statements.computeIfAbsent(sql, _ -> run(() -> connection.prepareStatement(sql)));
         for (int index = 0; index < parameters.length; index++) {
             statement.setObject(index + 1, parameters[index]);

@@ -2,6 +2,7 @@ package dev.troth.audit.history;
 
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
+import dev.troth.audit.history.PledgeRows.Column;
 import dev.troth.core.view.RoundUpdates;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.EffectResponded;
@@ -14,10 +15,11 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.Identifiers;
+import java.util.Map;
 import java.util.Objects;
 
 /** Applies a log's events to the tables of {@code schema.sql}. */
-record EventIndexer(Database database, String organizationId) {
+record EventIndexer(Database database, PledgeRows pledges, String organizationId) {
     void applyEvent(Event event) {
         switch (event.getKindCase()) {
             case ROUND -> applyRoundEvent(event.getActorId(), event.getRound());
@@ -111,44 +113,52 @@ record EventIndexer(Database database, String organizationId) {
                 }
             }
             case RESOLVED ->
-                database.execute(
-                        "UPDATE pledges SET disposition = ?, committed_kw = ? WHERE pledge_id = ?",
-                        formatEnum(event.getResolved().getDisposition()),
-                        event.getResolved().getCommittedKw(),
-                        id);
+                pledges.update(
+                        id,
+                        Map.of(
+                                Column.DISPOSITION,
+                                        formatEnum(event.getResolved().getDisposition()),
+                                Column.COMMITTED_KW, event.getResolved().getCommittedKw()));
             case ABANDONED -> markAbandoned(id);
-            case EFFECT_ISSUED ->
-                database.execute("UPDATE pledges SET issued_at_millis = ? WHERE pledge_id = ?", timeMillis, id);
-            case CONDITION_LOST ->
-                database.execute("UPDATE pledges SET condition_lost_at_millis = ? WHERE pledge_id = ?", timeMillis, id);
+            case EFFECT_ISSUED -> pledges.update(id, Map.of(Column.ISSUED_AT_MILLIS, timeMillis));
+            case CONDITION_LOST -> pledges.update(id, Map.of(Column.CONDITION_LOST_AT_MILLIS, timeMillis));
             case EFFECT_RESPONDED -> applyResponse(id, event.getEffectResponded(), timeMillis);
             case DELIVERY_REPORTED ->
-                database.execute(
-                        "UPDATE pledges SET delivered_kwh = ?, delivery_reported_by = ? WHERE pledge_id = ?",
-                        event.getDeliveryReported().getDeliveredKwh(),
-                        event.getDeliveryReported().getSubject(),
-                        id);
+                pledges.update(
+                        id,
+                        Map.of(
+                                Column.DELIVERED_KWH,
+                                        event.getDeliveryReported().getDeliveredKwh(),
+                                Column.DELIVERY_REPORTED_BY,
+                                        event.getDeliveryReported().getSubject()));
             default -> {}
         }
     }
 
-    /** The window is the round's, because the events of rules version 1 omit it. */
     private void insertPledge(String id, String roundId, PledgeTerms terms, String subject, long timeMillis) {
-        database.execute(
-                """
-                INSERT INTO pledges (round_id, window_start_millis, window_end_millis, status,
-                  pledge_id, resource, kw, price_per_mwh, escrow, replaces, pledged_by, pledged_at_millis)
-                VALUES (?1, (SELECT window_start_millis FROM rounds WHERE round_id = ?1),
-                  (SELECT window_end_millis FROM rounds WHERE round_id = ?1), 'PENDING', ?, ?, ?, ?, ?, ?, ?, ?)""",
-                roundId,
+        pledges.insert(
                 id,
-                terms.getResource(),
-                terms.getKw(),
-                terms.getPricePerMwh(),
-                formatEnum(terms.getEscrow()),
-                terms.getReplaces(),
-                subject,
-                timeMillis);
+                Map.of(
+                        Column.ROUND_ID,
+                        roundId,
+                        Column.STATUS,
+                        "PENDING",
+                        Column.RESOURCE,
+                        terms.getResource(),
+                        Column.KW,
+                        terms.getKw(),
+                        Column.PRICE_PER_MWH,
+                        terms.getPricePerMwh(),
+                        Column.ESCROW,
+                        formatEnum(terms.getEscrow()),
+                        Column.REPLACES,
+                        terms.getReplaces(),
+                        Column.PLEDGED_BY,
+                        subject,
+                        Column.PLEDGED_AT_MILLIS,
+                        timeMillis,
+                        Column.COMMITTED_KW,
+                        0L));
     }
 
     private void applyAnswer(String id, PledgeAnswered answer) {
@@ -156,42 +166,39 @@ record EventIndexer(Database database, String organizationId) {
             markRefused(id, answer.getRefusal());
             return;
         }
-        database.execute("UPDATE pledges SET status = 'ACCEPTED' WHERE pledge_id = ?", id);
-        database.execute("""
-                UPDATE pledges SET status = 'WITHDRAWN'
-                WHERE pledge_id = (SELECT replaces FROM pledges WHERE pledge_id = ?)""", id);
+        pledges.update(id, Map.of(Column.STATUS, "ACCEPTED"));
+        String replacedId = pledges.readText(id, Column.REPLACES);
+        if (!replacedId.isEmpty()) {
+            markWithdrawn(replacedId);
+        }
     }
 
     private void applyResponse(String id, EffectResponded response, long timeMillis) {
-        database.execute(
-                """
-                UPDATE pledges SET response = ?, responded_by = ?, response_reason = ?, decline_cause = ?,
-                  responded_at_millis = ?
-                WHERE pledge_id = ?""",
-                formatEnum(response.getResponse()),
-                response.getSubject(),
-                response.getReason(),
-                formatEnum(response.getCause()),
-                timeMillis,
-                id);
+        pledges.update(
+                id,
+                Map.of(
+                        Column.RESPONSE, formatEnum(response.getResponse()),
+                        Column.RESPONDED_BY, response.getSubject(),
+                        Column.RESPONSE_REASON, response.getReason(),
+                        Column.DECLINE_CAUSE, formatEnum(response.getCause()),
+                        Column.RESPONDED_AT_MILLIS, timeMillis));
     }
 
     private void markRefused(String id, ApiError refusal) {
-        database.execute(
-                "UPDATE pledges SET status = 'REFUSED', refusal = ? WHERE pledge_id = ?",
-                formatEnum(refusal.getCode()),
-                id);
+        pledges.update(id, Map.of(Column.STATUS, "REFUSED", Column.REFUSAL, formatEnum(refusal.getCode())));
     }
 
     /** A pledge that has a disposition keeps it: only a change of it was pending. The refusal is that of the API. */
     private void markAbandoned(String id) {
-        database.execute("""
-                UPDATE pledges SET disposition = coalesce(nullif(disposition, ''), 'ABANDONED'),
-                  refusal = iif(status = 'PENDING', 'NOT_FOUND', refusal), status = iif(status = 'PENDING', 'REFUSED', status)
-                WHERE pledge_id = ?""", id);
+        if (pledges.readText(id, Column.DISPOSITION).isEmpty()) {
+            pledges.update(id, Map.of(Column.DISPOSITION, "ABANDONED"));
+        }
+        if (pledges.readText(id, Column.STATUS).equals("PENDING")) {
+            pledges.update(id, Map.of(Column.STATUS, "REFUSED", Column.REFUSAL, "NOT_FOUND"));
+        }
     }
 
     private void markWithdrawn(String id) {
-        database.execute("UPDATE pledges SET status = 'WITHDRAWN' WHERE pledge_id = ?", id);
+        pledges.update(id, Map.of(Column.STATUS, "WITHDRAWN"));
     }
 }

@@ -3,17 +3,14 @@ package dev.troth.audit.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.troth.audit.export.IndexedHeights;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.archive.ChainVerifier;
 import dev.troth.ledger.archive.CorruptBlockException;
-import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BackupManifest;
 import dev.troth.proto.BlockHeader;
-import dev.troth.proto.Event;
 import dev.troth.proto.Federation;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
@@ -21,7 +18,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.function.LongFunction;
 
 /** Adds verified blocks to an index. An interrupted or failed update leaves a valid, shorter one. */
@@ -30,7 +26,7 @@ public final class HistoryIndexer {
 
     private HistoryIndexer() {}
 
-    /** Creates the index in {@code file} or extends it, with the blocks up to {@code lastHeight}, which is at least 1. */
+    /** Creates the index in {@code file} or extends it, with the blocks up to {@code lastHeight}, which is at least 1. It calls {@code readBlock} from several threads. */
     public static IndexedLog updateIndex(
             Path file, Federation federation, LongFunction<ArchivedBlock> readBlock, long lastHeight)
             throws VerificationException, IOException {
@@ -108,21 +104,22 @@ public final class HistoryIndexer {
                 manifest.getKeyHistoryList(),
                 manifest.getHeight(),
                 log.headerHash());
-        var indexer = new EventIndexer(database, manifest.getOrganizationId());
+        var indexer = new EventIndexer(database, new PledgeRows(database), manifest.getOrganizationId());
         long timeMillis = log.timeMillis();
         long formatVersion = log.formatVersion();
-        for (long eventCount = 0; chain.getHeight() < lastHeight && eventCount < EVENTS_PER_TRANSACTION; ) {
-            ArchivedBlock block = readBlock.apply(chain.getHeight() + 1);
-            BlockHeader header = chain.verifyNextBlock(block);
-            timeMillis = header.getTimeMillis();
-            formatVersion = IndexedLog.getFormatVersion(header);
-            List<Event> events = BlockEvents.fromArchive(block).list();
-            events.forEach(indexer::applyEvent);
-            for (String key : IndexedHeights.listKeys(block)) {
-                database.execute("INSERT INTO block_keys VALUES (?, ?)", key, chain.getHeight());
+        try (var blocks = new VerifiedBlockReader(chain, readBlock, lastHeight)) {
+            for (long eventCount = 0; chain.getHeight() < lastHeight && eventCount < EVENTS_PER_TRANSACTION; ) {
+                VerifiedBlockReader.VerifiedBlock block = blocks.readNextBlock();
+                timeMillis = block.header().getTimeMillis();
+                formatVersion = IndexedLog.getFormatVersion(block.header());
+                block.contents().events().forEach(indexer::applyEvent);
+                for (String key : block.contents().keys()) {
+                    database.execute("INSERT INTO block_keys VALUES (?, ?)", key, chain.getHeight());
+                }
+                eventCount += block.contents().events().size();
             }
-            eventCount += events.size();
         }
+        indexer.pledges().flush();
         return new IndexedLog(
                 manifest.toBuilder()
                         .clearKeyHistory()

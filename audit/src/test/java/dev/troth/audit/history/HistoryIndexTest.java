@@ -10,6 +10,12 @@ import dev.troth.audit.ScriptedFederation;
 import dev.troth.audit.ScriptedHistory;
 import dev.troth.audit.ScriptedOrganization;
 import dev.troth.core.rules.Rules;
+import dev.troth.ledger.archive.ChainVerifier;
+import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.key.Certificates;
+import dev.troth.proto.ArchivedBlock;
+import dev.troth.proto.BlockHeader;
+import dev.troth.proto.Certificate;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.Window;
@@ -205,6 +211,31 @@ class HistoryIndexTest {
         assertThatThrownBy(() -> updateIndex(VERSION_1, VERSION_1.b)).hasMessageContaining("is an index of a in");
         assertThatThrownBy(() -> updateIndex(VERSION_2, VERSION_2.a)).hasMessageContaining("has another block");
         assertThat(getFile()).hasBinaryContent(before);
+    }
+
+    @Test
+    void refusesABlockThatRetiredKeysCertifyEvenIfItIsVerifiedAhead() throws Exception {
+        ScriptedOrganization organization = VERSION_1.b;
+        Certificate epochEnd = organization.getKeyHistory("b").getFirst();
+        long height = Certificates.getTrustedHeader(epochEnd).getHeight() + 1;
+        ArchivedBlock genuine = organization.readBlock(height);
+        BlockHeader header = Certificates.getTrustedHeader(genuine.getCertificate()).toBuilder()
+                .setKeyEpoch(0)
+                .build();
+        ArchivedBlock forged = genuine.toBuilder()
+                .setCertificate(organization.certify(
+                        header.toByteString(), organization.getPublicPart().getKeySet()))
+                .build();
+        var chain = new ChainVerifier(VERSION_1.getFederation(), "b", List.of(), 0, Hashes.ZERO);
+        ChainVerifier.Candidate candidate = chain.verifyAhead(forged);
+        assertThat(candidate.isCertified()).isTrue();
+        assertThatThrownBy(() -> chain.verifyNextBlock(candidate)).hasMessageContaining("does not follow");
+
+        while (chain.getHeight() + 1 < height) {
+            chain.verifyNextBlock(organization.readBlock(chain.getHeight() + 1));
+        }
+
+        assertThatThrownBy(() -> chain.verifyNextBlock(candidate)).hasMessageContaining("was not in force");
     }
 
     private Path getFile() {

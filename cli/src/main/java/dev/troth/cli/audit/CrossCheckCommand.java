@@ -4,8 +4,8 @@ import dev.troth.audit.crosslog.CrossLogAudit;
 import dev.troth.audit.crosslog.OrganizationLog;
 import dev.troth.audit.replay.ArchiveReplay;
 import dev.troth.cli.common.Text;
+import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.archive.BlockArchive;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
@@ -18,11 +18,19 @@ final class CrossCheckCommand extends ReplayingCommand {
     @Override
     void execute() throws VerificationException, IOException {
         CrossLogAudit audit = new CrossLogAudit();
-        for (BlockArchive archive : openArchives(null)) {
-            OrganizationLog log = new OrganizationLog();
-            ArchiveReplay.Result result = replayArchive(archive, log::addBlock);
-            audit.addLog(log, result.chainState(), archive::read);
-        }
+        replayArchives(openArchives(null), archive -> new ReplayListener() {
+            private final OrganizationLog log = new OrganizationLog();
+
+            @Override
+            public void addBlock(SealedBlock block) {
+                log.addBlock(block);
+            }
+
+            @Override
+            public void finish(ArchiveReplay.Result result) throws VerificationException {
+                audit.addLog(log, result.chainState(), archive::read);
+            }
+        });
         CrossLogAudit.Report report = audit.check(federation.readFederation());
         audit.listUnissuedEffects()
                 .forEach(description -> getOut().println("NOT_ISSUED: " + Text.sanitize(description)));

@@ -1,7 +1,6 @@
 package dev.troth.cli.audit;
 
 import dev.troth.ledger.VerificationException;
-import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +19,7 @@ final class ReplayCommand extends ReplayingCommand {
         if (organizationId != null && !archiveDirectories.isEmpty()) {
             throw InputErrors.create("give only one of --organization and --archive");
         }
-        for (BlockArchive archive : openArchives(organizationId)) {
-            replayArchive(archive, _ -> {});
-        }
+        replayArchives(openArchives(organizationId), _ -> _ -> {});
         getOut().println("VALID: every replayed block matches its certificate");
     }
 }
