@@ -5,6 +5,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.history.BlockHistory;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.runtime.Environment;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ final class GrowthFederation {
 
     private final Simulation simulation;
     private final Federation file;
+    private final ObjIntConsumer<CertifiedBlock> blockListener;
     private final List<List<RunningReplica>> replicasByOrganization = new ArrayList<>();
     private long requestCount;
     private long replyCount;
@@ -51,14 +54,28 @@ final class GrowthFederation {
 
     /** Returns when every replica is ready. */
     GrowthFederation(Simulation simulation, int organizationCount) {
+        this(simulation, organizationCount, List.of(REPLICA_COUNT), Rules.NEWEST, (_, _) -> {});
+    }
+
+    /**
+     * @param replicaCounts the organizations' sizes, repeated as needed
+     * @param blockListener gets each block that a replica certifies, with the index of its organization
+     */
+    GrowthFederation(
+            Simulation simulation,
+            int organizationCount,
+            List<Integer> replicaCounts,
+            Rules rules,
+            ObjIntConsumer<CertifiedBlock> blockListener) {
+        this.blockListener = blockListener;
         this.simulation = simulation;
         RandomGenerator random = simulation.createRandom();
         Map<Member, SigningKey> keys = new HashMap<>();
-        Federation.Builder federation = Federation.newBuilder().setId("growth").setRulesVersion(Rules.NEWEST.encode());
+        Federation.Builder federation = Federation.newBuilder().setId("growth").setRulesVersion(rules.encode());
         for (int index = 0; index < organizationCount; index++) {
             String id = String.format(Locale.ROOT, "org-%03d", index + 1);
             KeySet.Builder keySet = KeySet.newBuilder();
-            for (int number = 1; number <= REPLICA_COUNT; number++) {
+            for (int number = 1; number <= replicaCounts.get(index % replicaCounts.size()); number++) {
                 SigningKey key = SigningKey.generate(random);
                 Member member = Identities.createMember(id, "replica-" + number, key);
                 keys.put(member, key);
@@ -99,8 +116,8 @@ final class GrowthFederation {
             Function<TrothService, CompletableFuture<T>> request,
             Consumer<T> onReply,
             Consumer<ApiError> onRefusal) {
-        RunningReplica target =
-                replicasByOrganization.get(organizationIndex).get((int) (requestCount++ % REPLICA_COUNT));
+        List<RunningReplica> replicas = replicasByOrganization.get(organizationIndex);
+        RunningReplica target = replicas.get((int) (requestCount++ % replicas.size()));
         target.machine().execute(() -> {
             var _ = request.apply(target.service())
                     .whenComplete((reply, failure) -> simulation.schedule(Duration.ZERO, () -> {
@@ -174,6 +191,8 @@ final class GrowthFederation {
                         Identities.createAdminToken(organizationId),
                         Duration.ZERO));
         var service = new TrothService(environment, replica);
+        int organizationIndex = replicasByOrganization.size();
+        replica.addListener(block -> blockListener.accept(block, organizationIndex));
         replica.start();
         replica.authorizeFirstStart();
         return new RunningReplica(machine, replica, service);

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /** Runs steady traffic through one simulated federation on the calling thread, and checks its history. */
 public final class GrowthRun {
     /** Longer than the longest delay of a message that is not urgent. */
-    private static final Duration IDLE_TIME = Duration.ofMillis(700);
+    private static final Duration IDLE_TIME = Duration.ofMillis(1_100);
     /** Keeps the set-up's requests below a replica's limit on requests in flight. */
     private static final int SETUP_BATCH_SIZE = 20_000;
 

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             FleetCommand.class,
             RecoveryCommand.class,
             GrowthCommand.class,
+            CensusCommand.class,
             ExportCommand.class,
             CheckCommand.class
         })
