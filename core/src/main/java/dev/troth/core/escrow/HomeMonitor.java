@@ -37,6 +37,9 @@ final class HomeMonitor {
     /** A probe interval is at most this part of the time since the home's last outcome or start, and of that until the next start. */
     private static final long PROBE_INTERVAL_DIVISOR = 4;
 
+    /** A busy home's last outcome is always recent, so every pair of organizations would probe at this interval for ever. */
+    private static final long MIN_OUTCOME_PROBE_INTERVAL_MILLIS = 4_000;
+
     /** A round that starts sooner counts as unstarted for this long, so that the loss of its first warning is detected. */
     private static final long MIN_MONITORING_MILLIS = 5_000;
 
@@ -233,9 +236,12 @@ final class HomeMonitor {
 
     private long getMaxProbeIntervalMillis(String homeId, Home home, long lastMillis, Rules rules) {
         long roundTripMillis = rules.has(Feature.SLOW_LINK_PROBES) ? probes.getRoundTripMillis(homeId) : 0;
-        long distanceMillis = Math.min(
-                lastMillis - Objects.requireNonNull(homeRows.get(homeId)).getLastOutcomeMillis(),
-                home.getNextStartMillis(lastMillis) - lastMillis);
+        long outcomeAgeMillis =
+                lastMillis - Objects.requireNonNull(homeRows.get(homeId)).getLastOutcomeMillis();
+        if (rules.has(Feature.SPARSE_OUTCOME_PROBES)) {
+            outcomeAgeMillis = Math.max(outcomeAgeMillis, PROBE_INTERVAL_DIVISOR * MIN_OUTCOME_PROBE_INTERVAL_MILLIS);
+        }
+        long distanceMillis = Math.min(outcomeAgeMillis, home.getNextStartMillis(lastMillis) - lastMillis);
         Long startMillis = home.roundCountsByStart.floorKey(lastMillis);
         return startMillis == null
                 ? distanceMillis / PROBE_INTERVAL_DIVISOR

@@ -258,6 +258,8 @@ public enum Feature {
     CHECKED_SHARING_ADVICE(6),
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2),
+    /** A home's outcome alone makes an owner probe that home at most every 4 s. */
+    SPARSE_OUTCOME_PROBES(6),
     /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */
     CLOSURES(6);
 
