@@ -39,6 +39,7 @@ final class TrainingRun {
             String roundId;
             try (var workload = new TrainingWorkload(cluster)) {
                 roundId = workload.runRounds();
+                workload.runSmallRounds();
             }
 
             // A JVM writes its cache when it exits, which takes longer than Cluster.stop waits.

@@ -36,6 +36,7 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -49,6 +50,8 @@ final class TrainingWorkload implements AutoCloseable {
     private static final int ITERATION_COUNT = 3;
     private static final int ROUND_COUNT = 40;
     private static final int RESOURCE_COUNT = 40;
+    private static final int SMALL_ROUND_SIZE = 6;
+    private static final Duration SMALL_ROUNDS_DURATION = Duration.ofSeconds(12);
     private static final long PLEDGE_KW = 100;
     private static final long TARGET_KW = RESOURCE_COUNT * PLEDGE_KW;
     private static final long CAPACITY_KW = 1_000_000;
@@ -93,7 +96,7 @@ final class TrainingWorkload implements AutoCloseable {
             Instant deadline = Instant.now().plus(pledgingPeriod);
             List<Round> rounds;
             try {
-                rounds = awaitAll(ROUND_COUNT, index -> openRound(index, deadline));
+                rounds = awaitAll(ROUND_COUNT, index -> openRound(index, deadline, TARGET_KW));
                 submitPledges(rounds);
             } catch (ApiException e) {
                 // A slow host misses the deadline, and repeats the iteration with a later one.
@@ -111,12 +114,38 @@ final class TrainingWorkload implements AutoCloseable {
         return roundId;
     }
 
-    private CompletableFuture<Round> openRound(int index, Instant deadline) {
+    /**
+     * Sends one pledge at a time to rounds with separate deadlines. Most of a lightly loaded replica's code runs once a block,
+     * and the cache has a profile only of the methods that ran often.
+     */
+    void runSmallRounds() {
+        Instant end = Instant.now().plus(SMALL_ROUNDS_DURATION);
+        List<String> roundIds = new ArrayList<>();
+        for (int index = 0; Instant.now().isBefore(end); index++) {
+            Instant deadline = Instant.now().plusSeconds(1);
+            try {
+                Round round = await(openRound(index, deadline, SMALL_ROUND_SIZE * PLEDGE_KW));
+                roundIds.add(round.getId());
+                for (int offset = 0; offset < SMALL_ROUND_SIZE; offset++) {
+                    int resourceIndex = (index + offset) % RESOURCE_COUNT;
+                    await(selectCyclically(streams, resourceIndex).submit(createPledge(round, resourceIndex)));
+                }
+            } catch (ApiException e) {
+                // A slow host misses the deadline.
+                if (Instant.now().isBefore(deadline)) {
+                    throw e;
+                }
+            }
+        }
+        roundIds.forEach(roundId -> await(clients.getFirst().awaitOutcome(roundId)));
+    }
+
+    private CompletableFuture<Round> openRound(int index, Instant deadline, long targetKw) {
         return selectCyclically(clients, index)
                 .openRound(OpenRoundRequest.newBuilder()
                         .setName("round-" + deadline.toEpochMilli() + "-" + index)
                         .setTerms(RoundTerms.newBuilder()
-                                .setTargetKw(TARGET_KW)
+                                .setTargetKw(targetKw)
                                 .setDeadlineMillis(deadline.toEpochMilli())
                                 .setGraceMillis(TIMEOUT.toMillis())
                                 .setWindow(Window.newBuilder()

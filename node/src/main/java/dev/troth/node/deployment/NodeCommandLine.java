@@ -41,6 +41,11 @@ final class NodeCommandLine {
     private static final long LARGE_INITIAL_HEAP_MIB = 1024;
     private static final long LARGE_YOUNG_GENERATION_MIB = 384;
 
+    /** A smaller young generation promotes the blocks in flight. */
+    private static final long MIN_YOUNG_GENERATION_MIB = 48;
+
+    private static final int CROWDED_REPLICAS_PER_CORE = 5;
+
     private static final int MIN_PROCESSOR_COUNT = 2;
     /** Replicas are rarely all busy at once, so each sizes its thread pools for more than its share of the cores. */
     private static final int PROCESSOR_OVERCOMMIT = 2;
@@ -64,6 +69,9 @@ final class NodeCommandLine {
         command.addAll(listHeapOptions(settings.getHeap(), computeHeapMib(colocatedCount)));
         if (colocatedCount > coreCount) {
             command.add(Warmup.DISABLING_OPTION);
+        }
+        if (colocatedCount >= CROWDED_REPLICAS_PER_CORE * coreCount) {
+            command.addAll(readOptions("crowded-host.options"));
         }
         for (String property : INHERITED_PROPERTIES) {
             String value = System.getProperty(property);
@@ -110,7 +118,8 @@ final class NodeCommandLine {
     static List<String> listHeapOptions(String heap, long shareMib) {
         long heapMib = heap.isEmpty() ? shareMib : parseMib(heap);
         List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
-        long initialMib = heap.isEmpty() ? heapMib / 4 : Math.min(heapMib, shareMib);
+        long initialMib =
+                heap.isEmpty() ? Math.max(heapMib / 4, 4 * MIN_YOUNG_GENERATION_MIB) : Math.min(heapMib, shareMib);
         if (!heap.isEmpty() || heapMib < SMALL_HEAP_MIB) {
             options.add("-Xms" + initialMib + "m");
         }

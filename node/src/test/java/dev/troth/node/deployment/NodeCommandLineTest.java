@@ -32,9 +32,9 @@ class NodeCommandLineTest {
     }
 
     @Test
-    void startsWithAtMostAQuarterOfADefaultHeap() {
+    void startsWithAQuarterOfADefaultHeapButAtLeast192Mib() {
         assertThat(NodeCommandLine.listHeapOptions("", 8_192)).containsExactly("-Xmx8192m", "-Xmn384m");
-        assertThat(NodeCommandLine.listHeapOptions("", 256)).containsExactly("-Xmx256m", "-Xms64m", "-Xmn16m");
+        assertThat(NodeCommandLine.listHeapOptions("", 256)).containsExactly("-Xmx256m", "-Xms192m", "-Xmn48m");
     }
 
     @Test
