@@ -11,15 +11,28 @@ record LinkSettings(int organizationCount) {
     /** How long a sender delays nothing after a request to flush. It covers a serving replica that is a few blocks behind. */
     static final long FLUSH_DURATION_NANOS = 100_000_000;
 
+    /** A pledge's wait for its round's announcement outlasts this. */
+    private static final long MAX_BACKGROUND_DELAY_MILLIS = 1_000;
+
+    /** With fewer, the batching interval is so short that another input rarely arrives within half of it. */
+    private static final int MIN_DEFERRING_ORGANIZATION_COUNT = 16;
+
     /** Returns 100 ms for up to 25 organizations, rising to 250 ms. */
     long getHeartbeatIntervalMillis() {
         return Math.clamp(4L * organizationCount, 100, 250);
     }
 
-    /** Returns the longest delay of a batch that is not urgent: 10 ms for 4 organizations, 500 ms for 60, and at
-     * most 1 s, which a pledge's wait for its round's announcement outlasts. */
+    /** Returns how long a sender delays a batch that is not urgent: 10 ms for 4 organizations, and 500 ms for 60. */
     long getBatchingIntervalMillis() {
-        return Math.clamp(10 + (organizationCount - 4) * 490L / 56, 10, 1_000);
+        return Math.clamp(10 + (organizationCount - 4) * 490L / 56, 10, MAX_BACKGROUND_DELAY_MILLIS);
+    }
+
+    /** Returns how long its receiver then waits for another input to start a block: 250 ms for 60 organizations. */
+    long getDeferralMillis() {
+        long batchingMillis = getBatchingIntervalMillis();
+        return organizationCount < MIN_DEFERRING_ORGANIZATION_COUNT
+                ? 0
+                : Math.min(batchingMillis / 2, MAX_BACKGROUND_DELAY_MILLIS - batchingMillis);
     }
 
     /** Returns the bytes that one stream may have in flight or waiting for a block. All windows total about 64 MiB. */

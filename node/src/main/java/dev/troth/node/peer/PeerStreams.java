@@ -20,6 +20,7 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.TickSchedule;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
 import dev.troth.proto.Federation;
@@ -35,6 +36,7 @@ import dev.troth.proto.Retirement;
 import dev.troth.proto.RetirementState;
 import dev.troth.proto.Slice;
 import dev.troth.proto.StreamRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,6 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -108,8 +109,8 @@ public final class PeerStreams implements Projection {
         this.store = store;
         heapBytes = environment.getMaxHeapBytes();
         context = new PeerContext(environment, organizationId, replicaId, federation);
-        sendExecutor = environment.createExecutor("peer-send");
-        receiveExecutor = environment.createExecutor("peer-receive");
+        sendExecutor = environment.createPeerExecutor("peer-send");
+        receiveExecutor = environment.createPeerExecutor("peer-receive");
         SerialExecutor diskExecutor = environment.createExecutor("peer-disk");
         prefetcher = new CertificatePrefetcher(context, receiveExecutor);
         announcements = new UrgentAnnouncements(organizationId);
@@ -190,11 +191,10 @@ public final class PeerStreams implements Projection {
      * Subscribes to every peer at the cursors of {@code state}, and discards the slices of any earlier call.
      *
      * @param state the inbox after every block in this leader's log
-     * @param onSliceQueued called on the receiving executor after each slice is queued; it must not block
      */
-    public void startReceiving(InboxState state, Consumer<Slice> onSliceQueued) {
+    public void startReceiving(InboxState state, SliceListener listener) {
         var next = new StreamReceiver(
-                context, receiveExecutor, tunnels, grants, evidence, suspensions, this::publishStatuses, onSliceQueued);
+                context, receiveExecutor, tunnels, grants, evidence, suspensions, this::publishStatuses, listener);
         receiveExecutor.execute(() -> next.start(state));
         replaceReceiver(next);
     }
@@ -222,6 +222,10 @@ public final class PeerStreams implements Projection {
     public long getReceivedBytesPerSecond() {
         StreamReceiver current = receiver.get();
         return current == null ? 0 : current.getReceivedBytesPerSecond();
+    }
+
+    public Duration getMaxDeferral() {
+        return Duration.ofMillis(context.getSettings().getDeferralMillis());
     }
 
     public boolean hasSlices() {
@@ -440,8 +444,10 @@ public final class PeerStreams implements Projection {
         server.onTick(intervalMillis);
         tunnels.onTick(intervalMillis);
         openNextIdleConnection();
-        sendExecutor.schedule(
-                HeartbeatSchedule.computeDelay(context.getEnvironment().getWallMillis(), intervalMillis), this::onTick);
+        // All senders tick at the same wall times, so a receiver wakes a few times per interval, and not once per
+        // sender.
+        long delayMillis = TickSchedule.computeDelay(context.getEnvironment().getWallMillis(), intervalMillis);
+        sendExecutor.schedule(Duration.ofMillis(delayMillis), this::onTick);
     }
 
     /** Takes one peer a tick, so that a start causes no burst of handshakes. */

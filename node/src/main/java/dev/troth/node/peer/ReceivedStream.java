@@ -55,6 +55,9 @@ final class ReceivedStream {
     /** Several times the delay after which a rejected route is tried again. */
     private static final long REJECTION_EXPIRY_MILLIS = 5_000;
 
+    /** No slice is deferred for this long after a request to flush, because the awaited one may have crossed that request. */
+    private static final long FLUSH_DURATION_MILLIS = 1_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReceivedStream.class);
 
     private final StreamReceiver receiver;
@@ -69,6 +72,7 @@ final class ReceivedStream {
     private long receivedFragmentCount;
     private long lastFragmentNanos;
     private long rejectionAgeMillis = REJECTION_EXPIRY_MILLIS;
+    private long flushRemainingMillis;
     private InboundStream cursor;
     private long roundTripMillis;
     /** The lesser of the last two measurements, which one pause does not raise. */
@@ -145,6 +149,7 @@ final class ReceivedStream {
         updateMembers();
         routes.onTick(elapsedMillis);
         rejectionAgeMillis += elapsedMillis;
+        flushRemainingMillis -= elapsedMillis;
         rejectionStall.onTick(elapsedMillis, cursor.getReceivedCount(), isRejectingBacklog());
         if (isAwaitingFrame()) {
             // The frame may belong to another stream of a relay, so it does not restart the timer.
@@ -318,6 +323,7 @@ final class ReceivedStream {
 
     /** Asks the sender for the batches that it is delaying. A subscription that starts later gets them unasked. */
     void requestFlush() {
+        flushRemainingMillis = FLUSH_DURATION_MILLIS;
         Subscription active = routes.getActive();
         if (active != null) {
             sendRequest(active, createRequest(active).setFlush(true));
@@ -399,7 +405,7 @@ final class ReceivedStream {
         lastFragmentNanos = context.getEnvironment().getMonotonicNanos();
         routes.onFragmentReceived(subscription, fragment.getData().size());
         if (slice != null) {
-            onSlice(subscription, slice);
+            onSlice(subscription, slice, fragment.getDeferrable());
         }
         routes.onFragmentProcessed(subscription, cursor.getReceivedCount() > previousCount);
         extendWindows();
@@ -409,10 +415,12 @@ final class ReceivedStream {
      * Defers verification while the link has more frames waiting. When this executor falls behind, it therefore verifies
      * one certificate for many slices, and catches up.
      */
-    private void onSlice(Subscription subscription, Slice slice) throws VerificationException {
+    private void onSlice(Subscription subscription, Slice slice, boolean isDeferrable) throws VerificationException {
         if (!slice.getSender().equals(sender)) {
             throw new VerificationException("a slice names another sender");
         }
+        subscription.areSlicesDeferrable =
+                isDeferrable && (subscription.areSlicesDeferrable || subscription.unverifiedSlices.isEmpty());
         subscription.unverifiedSlices.add(slice);
         if (subscription.relayed
                 || subscription.unverifiedSlices.size() == MAX_DEFERRED_SLICE_COUNT
@@ -472,7 +480,7 @@ final class ReceivedStream {
 
     private void onAccepted(Subscription subscription, Slice slice) {
         cursor = inbox.getStream(sender);
-        receiver.enqueueSlice(slice);
+        receiver.enqueueSlice(slice, subscription.areSlicesDeferrable && flushRemainingMillis <= 0);
         disputeCounts.clear();
         bytesPerSecond += slice.getSerializedSize();
         subscription.unproductiveMillis = 0;

@@ -17,6 +17,9 @@ final class ServedStream implements StreamSession {
     /** The most by which a fragment exceeds the window. */
     private static final int MIN_FRAGMENT_BYTES = 16 << 10;
 
+    /** A larger slice is worth a block, and would occupy the receiver's window while it waits. */
+    private static final int MAX_DEFERRABLE_BYTES = 16 << 10;
+
     private final StreamServer server;
     private final PeerContext context;
     private final Connection connection;
@@ -25,6 +28,9 @@ final class ServedStream implements StreamSession {
 
     /** Null exactly if the connection leads to the receiver itself. */
     private final RelayCipher.@Nullable Encryptor encryptor;
+
+    /** Earlier messages precede the subscription, so they may be urgent, or have waited already. */
+    private final long backlogEndSequence;
 
     /** The first message that is in no slice yet. */
     private long nextSequence;
@@ -40,6 +46,7 @@ final class ServedStream implements StreamSession {
     private long limitBytes;
     private ByteString slice = ByteString.EMPTY;
     private int sliceOffset;
+    private boolean isSliceDeferrable;
     private boolean flushScheduled;
     private boolean readingArchive;
     private boolean readFailed;
@@ -58,7 +65,8 @@ final class ServedStream implements StreamSession {
                 : new RelayCipher.Encryptor(
                         request.getRelay().getEncryptionKey(),
                         context.getEnvironment().getRandom());
-        dueEndSequence = server.getSentCount(receiver);
+        backlogEndSequence = server.getSentCount(receiver);
+        dueEndSequence = backlogEndSequence;
         flushEndNanos = context.getEnvironment().getMonotonicNanos();
         // An expired subscription resumes under its old id, with the receiver's count.
         sentBytes = request.getReceivedBytes();
@@ -109,6 +117,7 @@ final class ServedStream implements StreamSession {
                     .setOffset(sliceOffset)
                     .setData(slice.substring(sliceOffset, end))
                     .setLast(last)
+                    .setDeferrable(isSliceDeferrable)
                     .build();
             sendResponse(
                     encryptor == null
@@ -127,8 +136,7 @@ final class ServedStream implements StreamSession {
                 || nextSequence >= Math.min(server.getSentCount(receiver), grantedEndSequence)) {
             return false;
         }
-        if (nextSequence >= Math.max(dueEndSequence, server.getUrgentEndSequence(receiver))
-                && context.getEnvironment().getMonotonicNanos() - flushEndNanos >= 0) {
+        if (nextSequence >= dueEndSequence && !hasUrgentMessages()) {
             scheduleFlush();
             return false;
         }
@@ -149,8 +157,16 @@ final class ServedStream implements StreamSession {
         return false;
     }
 
+    private boolean hasUrgentMessages() {
+        return nextSequence < Math.max(backlogEndSequence, server.getUrgentEndSequence(receiver))
+                || context.getEnvironment().getMonotonicNanos() - flushEndNanos < 0;
+    }
+
     private void startSlice(SliceBuilder.EncodedSlice encoded) {
         slice = encoded.bytes();
+        isSliceDeferrable = context.getSettings().getDeferralMillis() > 0
+                && slice.size() <= MAX_DEFERRABLE_BYTES
+                && !hasUrgentMessages();
         nextSequence = Math.max(nextSequence, encoded.endSequence());
         readFailed = false;
     }

@@ -83,6 +83,11 @@ final class SliceQueue {
         return taken;
     }
 
+    synchronized List<Slice> listSlices(String sender) {
+        SenderQueue queue = queues.get(sender);
+        return queue == null ? List.of() : List.copyOf(queue.slices);
+    }
+
     synchronized boolean isEmpty() {
         return waitingQueues.isEmpty();
     }

@@ -46,7 +46,7 @@ final class StreamReceiver {
     private final EvidenceStore evidence;
     private final StreamSuspensions suspensions;
     private final Consumer<GroupReport.Builder> statusListener;
-    private final Consumer<Slice> onSliceQueued;
+    private final SliceListener sliceListener;
     private final SliceQueue slices;
     private final ReceptionStallTimer certificationStall = new ReceptionStallTimer();
     private final SortedMap<String, ReceivedStream> streams = new TreeMap<>();
@@ -71,7 +71,7 @@ final class StreamReceiver {
             EvidenceStore evidence,
             StreamSuspensions suspensions,
             Consumer<GroupReport.Builder> statusListener,
-            Consumer<Slice> onSliceQueued) {
+            SliceListener sliceListener) {
         this.context = context;
         this.executor = executor;
         this.tunnels = tunnels;
@@ -79,7 +79,7 @@ final class StreamReceiver {
         this.evidence = evidence;
         this.suspensions = suspensions;
         this.statusListener = statusListener;
-        this.onSliceQueued = onSliceQueued;
+        this.sliceListener = sliceListener;
         // Smaller than the step by which a window is extended, so that freed space is never overlooked for long.
         long reportThresholdBytes = context.getSettings().getWindowBytes() / 8;
         slices = new SliceQueue(reportThresholdBytes, sender -> executor.execute(() -> extendWindows(sender)));
@@ -136,9 +136,9 @@ final class StreamReceiver {
         return slices.getQueuedBytes(sender);
     }
 
-    void enqueueSlice(Slice slice) {
+    void enqueueSlice(Slice slice, boolean isDeferrable) {
         slices.add(slice);
-        onSliceQueued.accept(slice);
+        sliceListener.onSliceQueued(slice, isDeferrable);
     }
 
     void reportConflict(String sender, ConflictEvidence conflict) {
@@ -220,6 +220,7 @@ final class StreamReceiver {
         ReceivedStream stream = streams.get(sender);
         if (stream != null && !stopped) {
             stream.requestFlush();
+            slices.listSlices(sender).forEach(slice -> sliceListener.onSliceQueued(slice, /* isDeferrable= */ false));
         }
     }
 

@@ -81,6 +81,9 @@ final class Subscription {
     /** Complete slices that are not verified yet, in the order of their arrival. */
     final List<Slice> unverifiedSlices = new ArrayList<>();
 
+    /** Whether the sender has marked each of {@link #unverifiedSlices} as deferrable. */
+    boolean areSlicesDeferrable;
+
     final QueueDetector queue = new QueueDetector();
 
     private long lastLinkHeartbeatCount;

@@ -5,12 +5,11 @@ import dev.troth.node.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A queue of tasks that the threads of a {@link WorkerPool} run one at a time. While the queue is not empty, the
- * executor is <em>active</em>: exactly one worker has it, or the pool has deferred it.
+ * executor is <em>active</em>: exactly one worker or {@link InliningEventLoop} has it, or the pool has deferred it.
  */
 final class PooledExecutor implements SerialExecutor {
     /** A longer task gains little from saving a wake-up, and should run in parallel with the other executors. */
@@ -18,7 +17,16 @@ final class PooledExecutor implements SerialExecutor {
 
     private static final int SMOOTHING_TASK_COUNT = 8;
 
+    /** A mean hides a long task among many short ones. Under load such tasks recur, and keep the executor off the event loops. */
+    private static final long MAX_INLINED_TASK_NANOS = 1_500_000;
+
+    private static final long LONG_TASK_EXCLUSION_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** Longer than the interval of the periodic syncs. */
+    private static final long BLOCKING_EXCLUSION_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final WorkerPool pool;
+    private final SerialExecutor timers;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     /** Includes the running task. */
@@ -26,8 +34,11 @@ final class PooledExecutor implements SerialExecutor {
 
     private volatile long meanTaskNanos;
 
-    PooledExecutor(WorkerPool pool) {
+    private volatile long exclusionEndNanos = System.nanoTime();
+
+    PooledExecutor(WorkerPool pool, SerialExecutor timers) {
         this.pool = pool;
+        this.timers = timers;
     }
 
     @Override
@@ -41,11 +52,45 @@ final class PooledExecutor implements SerialExecutor {
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
         var timer = new CancellableTask(task);
-        Future<?> submission = pool.schedule(delay, () -> execute(timer));
+        ScheduledTask submission = timers.schedule(delay, () -> execute(timer));
         return () -> {
             timer.cancel();
-            submission.cancel(false);
+            submission.cancel();
         };
+    }
+
+    /** The periodic tasks of all executors run on the same ticks, so one wake-up serves them. */
+    @Override
+    public void repeat(Duration interval, Runnable task) {
+        schedule(pool.computeTickDelay(interval), () -> {
+            task.run();
+            repeat(interval, task);
+        });
+    }
+
+    boolean isInlinable(long nowNanos) {
+        return hasShortTasks() && nowNanos - exclusionEndNanos >= 0;
+    }
+
+    /** Runs the next task on the calling event loop's thread, and gives the executor up. */
+    void runInlinedTask() {
+        pool.runInlinedTask(this);
+    }
+
+    void dispatchToWorker() {
+        pool.dispatch(this);
+    }
+
+    /** Call it from the running task. */
+    void recordBlocking() {
+        excludeFromInlining(BLOCKING_EXCLUSION_NANOS);
+    }
+
+    private void excludeFromInlining(long durationNanos) {
+        long endNanos = System.nanoTime() + durationNanos;
+        if (endNanos - exclusionEndNanos > 0) {
+            exclusionEndNanos = endNanos;
+        }
     }
 
     long getMeanTaskNanos() {
@@ -62,6 +107,9 @@ final class PooledExecutor implements SerialExecutor {
 
     /** Returns whether the executor is still active. If it is not, the caller has given it up. */
     boolean finishTask(long elapsedNanos) {
+        if (elapsedNanos > MAX_INLINED_TASK_NANOS) {
+            excludeFromInlining(LONG_TASK_EXCLUSION_NANOS);
+        }
         // The limit keeps one pause of the process from changing the class of an executor.
         long sampleNanos = Math.min(elapsedNanos, 4 * MAX_SHORT_TASK_NANOS);
         long previousNanos = meanTaskNanos;

@@ -134,6 +134,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public SerialExecutor createPeerExecutor(String name) {
+        return workers.createExecutor(name, network.getPeerExecutor());
+    }
+
+    @Override
     public boolean waitForCompletion(CompletableFuture<?> future, Duration timeout) {
         workers.runBlocking(() -> {
             try {

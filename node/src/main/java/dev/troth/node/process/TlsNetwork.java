@@ -22,11 +22,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -37,7 +34,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -50,12 +47,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,7 +97,6 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final SslContext clientContext;
     private final SslContext keyProofContext;
     private final String ownOrganizationId;
-    private final EventLoopGroup eventLoops;
     private final EventLoopExecutor groupLoop;
     private final EventLoopExecutor peerLoop;
     private volatile boolean sending = true;
@@ -123,10 +119,8 @@ final class TlsNetwork implements Network, AutoCloseable {
                 .applicationProtocolConfig(KeyProofExchange.PROTOCOL));
         this.clientContext = buildClientContext(identity, ApplicationProtocolConfig.DISABLED);
         this.keyProofContext = buildClientContext(identity, KeyProofExchange.PROTOCOL);
-        this.eventLoops = new MultiThreadIoEventLoopGroup(
-                2, new DefaultThreadFactory("troth-network", true), EpollIoHandler.newFactory());
-        this.groupLoop = new EventLoopExecutor(eventLoops.next(), failureHandler);
-        this.peerLoop = new EventLoopExecutor(eventLoops.next(), failureHandler);
+        this.groupLoop = EventLoopExecutor.create("troth-network-group", failureHandler);
+        this.peerLoop = EventLoopExecutor.create("troth-network-peers", failureHandler);
         this.ownOrganizationId = readOrganizationId(certificate);
     }
 
@@ -192,7 +186,10 @@ final class TlsNetwork implements Network, AutoCloseable {
 
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+        Stream.of(groupLoop, peerLoop)
+                .map(EventLoopExecutor::startShutdown)
+                .toList()
+                .forEach(Future::awaitUninterruptibly);
     }
 
     @Override
@@ -211,6 +208,10 @@ final class TlsNetwork implements Network, AutoCloseable {
 
     SerialExecutor getGroupExecutor() {
         return groupLoop;
+    }
+
+    SerialExecutor getPeerExecutor() {
+        return peerLoop;
     }
 
     private EventLoopExecutor getExecutor(ReplicaName remote) {

@@ -1,17 +1,13 @@
 package dev.troth.node.process;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.node.runtime.TickSchedule;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * task activates an executor whose tasks are short too, that executor is <em>deferred</em>: it runs on the same thread
  * once the task has ended. A small block thus passes all stages on one thread. As blocks grow, so do the tasks, and each
  * stage returns to a thread of its own. Short tasks that must wake a thread get the one that ran last, whose core still
- * has their code in its caches.
+ * has their code in its caches. If an event loop activates the executor, its own thread runs them ({@link InliningEventLoop}).
  *
  * <p>The pool has a worker for each executor, and no executor is bound to one, so a blocked task never blocks another
- * executor. A task that runs much longer than predicted delays the deferred executors until the pool next wakes a
+ * executor. A worker starts when it is first needed. A task that runs much longer than predicted delays the deferred executors until the pool next wakes a
  * worker, and for {@link #SWEEP_INTERVAL} at most.
  */
 final class WorkerPool implements AutoCloseable {
@@ -33,9 +29,14 @@ final class WorkerPool implements AutoCloseable {
 
     private static final long OVERDUE_NANOS = 2 * MAX_DEFERRED_WORK_NANOS;
     private static final Duration SWEEP_INTERVAL = Duration.ofMillis(100);
+    private static final ThreadLocal<@Nullable PooledExecutor> RUNNING_EXECUTOR = new ThreadLocal<>();
 
     private final Consumer<Throwable> failureHandler;
-    private final ScheduledThreadPoolExecutor timers;
+    private final EventLoopExecutor timers;
+
+    /** Keeps the replicas of one host from ticking at the same instant. */
+    private final long tickOriginNanos = System.nanoTime();
+
     private volatile boolean closed;
 
     // Guarded by this.
@@ -50,29 +51,37 @@ final class WorkerPool implements AutoCloseable {
 
     private record Deferral(PooledExecutor executor, long workNanos, long startNanos) {}
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The sweep runs until the timers are shut down.
     WorkerPool(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        timers = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name("troth-timer").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-        timers.setRemoveOnCancelPolicy(true);
-        timers.scheduleWithFixedDelay(
-                () -> runGuarded(this::dispatchOverdue), 0, SWEEP_INTERVAL.toNanos(), NANOSECONDS);
+        timers = EventLoopExecutor.create("troth-timer", failureHandler);
+        sweepDeferrals();
     }
 
-    synchronized SerialExecutor createExecutor(String name) {
-        PooledExecutor executor = new PooledExecutor(this);
+    SerialExecutor createExecutor(String name) {
+        return createExecutor(name, timers);
+    }
+
+    /** {@code timerLoop} keeps the executor's timers, and must never block. */
+    synchronized SerialExecutor createExecutor(String name, SerialExecutor timerLoop) {
+        PooledExecutor executor = new PooledExecutor(this, timerLoop);
         Worker worker = new Worker("troth-" + name);
         workers.put(executor, worker);
         idleWorkers.addLast(worker);
-        worker.start();
         return executor;
     }
 
     /** Runs {@code operation}, which may block for long, with no executor left waiting for the calling thread. */
     void runBlocking(Runnable operation) {
+        PooledExecutor executor = RUNNING_EXECUTOR.get();
+        if (executor != null) {
+            executor.recordBlocking();
+        }
         Worker worker = findCurrentWorker();
         if (worker == null) {
+            InliningEventLoop loop = InliningEventLoop.findCurrent();
+            if (loop != null) {
+                loop.prepareToBlock();
+            }
             operation.run();
             return;
         }
@@ -86,7 +95,7 @@ final class WorkerPool implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        timers.shutdownNow();
+        timers.startShutdown().awaitUninterruptibly();
         List<Worker> allWorkers;
         synchronized (this) {
             allWorkers = List.copyOf(workers.values());
@@ -102,13 +111,27 @@ final class WorkerPool implements AutoCloseable {
         }
     }
 
-    /** Runs {@code action}, which must not block, on the timer thread. */
-    Future<?> schedule(Duration delay, Runnable action) {
-        return timers.schedule(() -> runGuarded(action), NANOSECONDS.convert(delay), NANOSECONDS);
+    Duration computeTickDelay(Duration interval) {
+        return Duration.ofNanos(TickSchedule.computeDelay(System.nanoTime() - tickOriginNanos, interval.toNanos()));
+    }
+
+    void runInlinedTask(PooledExecutor executor) {
+        if (closed) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        runTask(executor);
+        if (executor.finishTask(System.nanoTime() - startNanos)) {
+            activate(executor);
+        }
     }
 
     /** Finds a thread for {@code executor}, which has a task and no worker. */
     void activate(PooledExecutor executor) {
+        InliningEventLoop loop = InliningEventLoop.findCurrent();
+        if (loop != null && loop.tryInline(executor)) {
+            return;
+        }
         Worker worker = findCurrentWorker();
         PooledExecutor submitter = worker == null ? null : worker.executor;
         if (submitter == null || !submitter.hasShortTasks() || !executor.hasShortTasks() || !tryDefer(executor)) {
@@ -146,6 +169,11 @@ final class WorkerPool implements AutoCloseable {
         return first.executor();
     }
 
+    private void sweepDeferrals() {
+        dispatchOverdue();
+        timers.schedule(computeTickDelay(SWEEP_INTERVAL), this::sweepDeferrals);
+    }
+
     private void dispatchOverdue() {
         dispatchDeferred(OVERDUE_NANOS);
     }
@@ -156,7 +184,7 @@ final class WorkerPool implements AutoCloseable {
         }
     }
 
-    private void dispatch(PooledExecutor executor) {
+    void dispatch(PooledExecutor executor) {
         LockSupport.unpark(assignWorker(executor));
     }
 
@@ -167,6 +195,9 @@ final class WorkerPool implements AutoCloseable {
             worker = idleWorkers.removeFirst();
         }
         worker.executor = executor;
+        if (worker.getState() == Thread.State.NEW) {
+            worker.start();
+        }
         return worker;
     }
 
@@ -189,12 +220,14 @@ final class WorkerPool implements AutoCloseable {
         }
     }
 
-    private void runGuarded(Runnable task) {
+    private void runTask(PooledExecutor executor) {
+        RUNNING_EXECUTOR.set(executor);
         try {
-            task.run();
+            executor.takeTask().run();
         } catch (Throwable failure) {
             failureHandler.accept(failure);
         }
+        RUNNING_EXECUTOR.set(null);
     }
 
     private final class Worker extends Thread {
@@ -222,7 +255,7 @@ final class WorkerPool implements AutoCloseable {
                 } else {
                     blockedNanos = 0;
                     long startNanos = System.nanoTime();
-                    runGuarded(current.takeTask());
+                    runTask(current);
                     switchExecutor(this, current, System.nanoTime() - startNanos - blockedNanos);
                 }
             }

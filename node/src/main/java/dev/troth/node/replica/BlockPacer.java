@@ -85,7 +85,7 @@ final class BlockPacer {
             return 0;
         }
         long delayNanos = lastProposalNanos + computeIntervalNanos(priority) - nowNanos;
-        if (priority == InputPriority.IMMEDIATE) {
+        if (priority.isImmediate()) {
             long burstDelayNanos = immediateDebtEndNanos - MAX_IMMEDIATE_BURST_COUNT * loadIntervalNanos - nowNanos;
             delayNanos = Math.clamp(burstDelayNanos, lastProposalNanos + minIntervalNanos - nowNanos, delayNanos);
         }
@@ -127,10 +127,10 @@ final class BlockPacer {
         double batchingNanos = BATCHING_INTERVAL_NANOS * Math.clamp(load / MIN_BATCHING_LOAD - 1, 0, 1);
         double normalNanos = Math.min(Math.max((double) latencyNanos, batchingNanos), maxNanos);
         double intervalNanos = switch (priority) {
-            case IMMEDIATE -> 0;
+            case IMMEDIATE, OUTCOME -> 0;
             case CLOSING -> Math.min(latencyNanos / 2.0, maxNanos);
             case NORMAL -> normalNanos;
-            case BACKGROUND -> Math.max(normalNanos, (double) BACKGROUND_INTERVAL_NANOS);
+            case BACKGROUND, DEFERRABLE -> Math.max(normalNanos, (double) BACKGROUND_INTERVAL_NANOS);
         };
         return Math.max(loadIntervalNanos, (long) intervalNanos);
     }

@@ -132,6 +132,10 @@ final class BlockProposer {
         @Nullable
         Rules proposedRules;
 
+        /** When the deferrable slices start a block. Null while none is known to wait. */
+        @Nullable
+        Long deferralEndNanos;
+
         long nextHandoverNanos;
         boolean receiving;
 
@@ -270,8 +274,8 @@ final class BlockProposer {
         }
     }
 
-    private void onSliceQueued(Slice slice) {
-        InputPriority priority = InputPriority.classifySlice(slice);
+    private void onSliceQueued(Slice slice, boolean isDeferrable) {
+        InputPriority priority = isDeferrable ? InputPriority.DEFERRABLE : InputPriority.classifySlice(slice);
         onInputQueued(priority);
         // A sender may hold other slices back on purpose.
         if (priority.exceeds(InputPriority.NORMAL)) {
@@ -282,7 +286,7 @@ final class BlockProposer {
     }
 
     private void onInputQueued(InputPriority priority) {
-        if (priority != InputPriority.BACKGROUND) {
+        if (priority.exceeds(InputPriority.BACKGROUND)) {
             timer.onInputQueued();
         }
         if (inputs.raisePriority(priority)) {
@@ -348,8 +352,8 @@ final class BlockProposer {
         }
         long delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         if (delayNanos == 0) {
-            if (getTimerDelayNanos(current, timeMillis) == 0
-                    || inputs.findPriority(() -> hasInputs(current)) == InputPriority.IMMEDIATE) {
+            InputPriority priority = inputs.findPriority(() -> hasInputs(current));
+            if (getTimerDelayNanos(current, timeMillis) == 0 || (priority != null && priority.isImmediate())) {
                 current.pacer.recordImmediateBlock(nowNanos);
             }
             current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
@@ -399,12 +403,21 @@ final class BlockProposer {
             delayNanos = Math.max(delayNanos, current.proposedNanos + THROTTLED_INTERVAL.toNanos() - nowNanos);
         }
         InputPriority priority = inputs.findPriority(() -> hasInputs(current));
-        if (priority == null) {
+        return priority == null ? delayNanos : Math.min(delayNanos, getInputDelayNanos(current, priority, nowNanos));
+    }
+
+    private long getInputDelayNanos(Leadership current, InputPriority priority, long nowNanos) {
+        long delayNanos = current.pacer.getDelayNanos(nowNanos, priority);
+        if (priority == InputPriority.OUTCOME) {
             return delayNanos;
         }
-        long inputDelayNanos =
-                Math.max(current.pacer.getDelayNanos(nowNanos, priority), current.rateLimiter.getDelayNanos(nowNanos));
-        return Math.min(delayNanos, inputDelayNanos);
+        if (priority == InputPriority.DEFERRABLE) {
+            if (current.deferralEndNanos == null) {
+                current.deferralEndNanos = nowNanos + peers.getMaxDeferral().toNanos();
+            }
+            delayNanos = Math.max(delayNanos, current.deferralEndNanos - nowNanos);
+        }
+        return Math.max(delayNanos, current.rateLimiter.getDelayNanos(nowNanos));
     }
 
     /** A backlog can change rows faster than they are stored, and the next checkpoint would then stall every round. */
@@ -469,6 +482,7 @@ final class BlockProposer {
         }
         timer.onProposing(current.proposedHeight + 1);
         inputs.clearPriority();
+        current.deferralEndNanos = null;
         List<ByteString> batches = List.of();
         if (current.proposedHeight == 0) {
             block.setGenesis(Genesis.newBuilder()

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Limits the sustained rate of a leader's blocks in a wide federation. Its many peers' probes and outcomes have few bytes, so
- * {@link BlockPacer} would start a block for each. Due timers and full blocks do not wait. The measurements are in
+ * Limits the sustained rate of a leader's blocks in a wide federation. Its many peers' probes and answers have few bytes, so
+ * {@link BlockPacer} would start a block for each. Due timers, outcomes and full blocks do not wait. The measurements are in
  * journal/sixty-organizations-version-4.md.
  */
 final class BlockRateLimiter {

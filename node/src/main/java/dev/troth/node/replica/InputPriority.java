@@ -10,6 +10,8 @@ import java.io.IOException;
 
 /** How soon an input starts a block, in ascending order. It changes no result: a block takes every waiting input. */
 enum InputPriority {
+    /** A slice that its sender has delayed already. It starts a block only if nothing else does for a while. */
+    DEFERRABLE,
     /** Nothing waits for it: an acknowledgement, or the outcome of a round in which this organization has no pledge. */
     BACKGROUND,
     /** Commands, and the messages of an open round. */
@@ -17,7 +19,9 @@ enum InputPriority {
     /** An answer to the home of a closing round. A round has one from each participant, so they should share blocks. */
     CLOSING,
     /** A due timer, or a message from the home of a closing round. */
-    IMMEDIATE;
+    IMMEDIATE,
+    /** The outcome of a round in which this organization has a pledge. */
+    OUTCOME;
 
     /** Returns the highest priority of the messages in {@code slice}. It reads only their tags. */
     static InputPriority classifySlice(Slice slice) {
@@ -25,7 +29,7 @@ enum InputPriority {
         try {
             for (MessageBatch batch : slice.getBatchesList()) {
                 CodedInputStream input = batch.getMessageBytes().newCodedInput();
-                for (int tag = input.readTag(); tag != 0 && highest != IMMEDIATE; tag = input.readTag()) {
+                for (int tag = input.readTag(); tag != 0 && highest != OUTCOME; tag = input.readTag()) {
                     InputPriority priority = classifyField(input, tag);
                     highest = priority.exceeds(highest) ? priority : highest;
                 }
@@ -37,6 +41,10 @@ enum InputPriority {
         }
     }
 
+    boolean isImmediate() {
+        return exceeds(CLOSING);
+    }
+
     boolean exceeds(InputPriority other) {
         return compareTo(other) > 0;
     }
@@ -45,14 +53,14 @@ enum InputPriority {
     private static InputPriority classifyField(CodedInputStream input, int tag) throws IOException {
         var kind = StreamMessage.KindCase.forNumber(WireFormat.getTagFieldNumber(tag));
         if (kind == StreamMessage.KindCase.OUTCOME) {
-            return readHasDispositions(input) ? IMMEDIATE : BACKGROUND;
+            return readHasDispositions(input) ? OUTCOME : BACKGROUND;
         }
         input.skipField(tag);
         return switch (kind) {
             case null -> BACKGROUND;
             case CONTROL -> BACKGROUND;
-            case CLOSURE_ENTRY,
-                    GRANT_REQUESTS,
+            case CLOSURE_ENTRY -> OUTCOME;
+            case GRANT_REQUESTS,
                     PROBE,
                     PREPARE,
                     CONFIRM,

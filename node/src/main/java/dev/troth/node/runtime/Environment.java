@@ -43,6 +43,14 @@ public interface Environment {
     }
 
     /**
+     * Creates an executor whose timers may share a thread with the connections to other organizations, so that a tick sends
+     * its frames without waking another thread. A flood on those connections then delays the timers.
+     */
+    default SerialExecutor createPeerExecutor(String name) {
+        return createExecutor(name);
+    }
+
+    /**
      * Blocks the calling task until {@code future} is done or {@code timeout} elapses, and returns whether it is done. Only
      * a received frame or a history store may complete the future, and no group I/O executor may call this.
      */

@@ -45,7 +45,7 @@ class InputPriorityTest {
         assertThat(classifyMessages(bystanderOutcome, offer, acknowledgement)).isEqualTo(NORMAL);
         assertThat(classifyMessages(votes, offer)).isEqualTo(CLOSING);
         assertThat(classifyMessages(bystanderOutcome, participantOutcome, votes))
-                .isEqualTo(IMMEDIATE);
+                .isEqualTo(InputPriority.OUTCOME);
     }
 
     @Test

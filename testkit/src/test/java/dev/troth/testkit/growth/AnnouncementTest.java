@@ -75,6 +75,41 @@ class AnnouncementTest {
     }
 
     @Test
+    void aBatchedAnnouncementWaitsForAnotherInputToStartABlock() {
+        setRemoteLatency(Duration.ofMillis(1));
+        List<Long> heights = federation.getHeights();
+
+        // Only the home: a receiver defers for 92 ms.
+        assertThat(countListingOrganizations(LONG)).isOne();
+        simulation.runFor(Duration.ofMillis(300));
+
+        List<Long> laterHeights = federation.getHeights();
+        assertThat(IntStream.range(0, ORGANIZATION_COUNT)
+                        .map(index -> (int) (laterHeights.get(index) - heights.get(index))))
+                .containsOnly(1);
+    }
+
+    @Test
+    void readOfAnUnknownRoundEndsTheDeferralOfItsAnnouncement() {
+        setRemoteLatency(Duration.ofMillis(1));
+        String roundId = openRound(LONG);
+        // The announcement now waits at about half of the receivers.
+        simulation.runFor(Duration.ofMillis(100));
+        long startNanos = simulation.getElapsedNanos();
+        LongSummaryStatistics millis = new LongSummaryStatistics();
+        var request = GetRoundRequest.newBuilder().setRoundId(roundId).build();
+
+        for (int index = 1; index < ORGANIZATION_COUNT; index++) {
+            federation.call(
+                    index, service -> service.getRound(ADMIN, request), _ -> millis.accept(getMillisSince(startNanos)));
+        }
+        federation.runUntilAnswered();
+
+        System.out.println("read, deferred: " + millis);
+        assertThat(millis.getAverage()).isLessThan(20);
+    }
+
+    @Test
     void pledgeToAnUnknownRoundFetchesItsAnnouncement() {
         assertThat(measureMillis("pledge, long", LONG, this::submitPledge).getAverage())
                 .isLessThan(130);

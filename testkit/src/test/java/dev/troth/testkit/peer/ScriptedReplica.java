@@ -141,7 +141,7 @@ final class ScriptedReplica implements GroupLinks, BlockHistory {
         }
         boolean isLeader = equals(group.leader);
         if (isLeader && !receiving) {
-            streams.startReceiving(group.getState().getInboxState(), _ -> {});
+            streams.startReceiving(group.getState().getInboxState(), (_, _) -> {});
         } else if (!isLeader && receiving) {
             streams.stopReceiving();
         }

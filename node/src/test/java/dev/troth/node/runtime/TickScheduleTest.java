@@ -1,11 +1,11 @@
-package dev.troth.node.peer;
+package dev.troth.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HeartbeatScheduleTest {
+class TickScheduleTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
 
     @ParameterizedTest
@@ -14,8 +14,7 @@ class HeartbeatScheduleTest {
         for (long offsetMillis = 0; offsetMillis < intervalMillis; offsetMillis++) {
             long wallMillis = START_MILLIS + offsetMillis;
             for (int tick = 0; tick < 10; tick++) {
-                long delayMillis = HeartbeatSchedule.computeDelay(wallMillis, intervalMillis)
-                        .toMillis();
+                long delayMillis = TickSchedule.computeDelay(wallMillis, intervalMillis);
                 assertThat(Math.abs(delayMillis - intervalMillis)).isLessThanOrEqualTo(intervalMillis / 16);
                 wallMillis += delayMillis;
             }
@@ -28,7 +27,6 @@ class HeartbeatScheduleTest {
     @ParameterizedTest
     @ValueSource(longs = {-2, 0, 3})
     void correctsAnEarlyOrLateTimerInOneTick(long errorMillis) {
-        assertThat(HeartbeatSchedule.computeDelay(START_MILLIS + errorMillis, 100))
-                .hasMillis(100 - errorMillis);
+        assertThat(TickSchedule.computeDelay(START_MILLIS + errorMillis, 100)).isEqualTo(100 - errorMillis);
     }
 }
