@@ -1,5 +1,6 @@
 package dev.troth.core.machine;
 
+import static dev.troth.core.machine.Requests.createRoundTerms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
@@ -37,7 +38,7 @@ class OutcomeProbeIntervalTest {
 
     /** Returns whole seconds. The first probe follows the outcome at once, so it is left out. */
     private static List<Long> listProbeIntervals(AcknowledgedRoundScenario scenario) {
-        scenario.finalizeAndAcknowledge(Scenario.createRoundTerms(800));
+        scenario.finalizeAndAcknowledge(createRoundTerms(800));
         scenario.federation.runFor(28_000);
         List<Long> timesMillis = scenario.federation.getOrganization("west").sent.get("home").stream()
                 .filter(StreamMessage::hasProbe)
