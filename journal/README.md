@@ -16,6 +16,8 @@
 [refresh-without-the-distant-owner](refresh-without-the-distant-owner.md), [slow-home-restarts-grace](slow-home-restarts-grace.md),
 [small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md), [warm-up](warm-up.md)
 
+- [shared-batches](shared-batches.md): one batch of summaries is hashed and archived once for a whole audience, and each owner's part stays a leaf of its own.
+
 ## Conditions and caps
 
 [abort-omits-taken-capacity](abort-omits-taken-capacity.md), [cap-beside-a-slow-participant](cap-beside-a-slow-participant.md),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Condition;
 import dev.troth.proto.ErrorCode;
@@ -28,6 +29,12 @@ import org.junit.jupiter.api.Test;
 
 /** An agent sees no other agent's resources or pledges. */
 class AgentViewTest extends AgentScenario {
+    /** The last version whose receipts have dispositions. {@link AgentSummaryReceiptTest} covers the later ones. */
+    @Override
+    Rules getRules() {
+        return Rules.VERSION_5;
+    }
+
     @BeforeEach
     void createResources() {
         setAgents("a-smelter", FIRST);
