@@ -1,10 +1,10 @@
 package dev.troth.checker;
 
-import dev.troth.checker.evidence.ObservationCodec;
-import dev.troth.checker.evidence.RecordReader;
-import dev.troth.checker.evidence.RecordWriter;
 import dev.troth.checker.history.History;
 import dev.troth.checker.history.Observation;
+import dev.troth.checker.storage.ObservationCodec;
+import dev.troth.checker.storage.RecordReader;
+import dev.troth.checker.storage.RecordWriter;
 import dev.troth.proto.ListEffectsResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.troth.checker.evidence;
+package dev.troth.checker.storage;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.CodedInputStream;

@@ -1,4 +1,4 @@
-package dev.troth.checker.evidence;
+package dev.troth.checker.storage;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -86,7 +86,7 @@ public final class ObservationCodec {
         };
     }
 
-    static <T extends MessageLite> T readMessage(Parser<T> parser, CodedInputStream input) throws IOException {
+    public static <T extends MessageLite> T readMessage(Parser<T> parser, CodedInputStream input) throws IOException {
         return input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry());
     }
 

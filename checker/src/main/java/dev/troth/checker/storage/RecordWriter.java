@@ -1,4 +1,4 @@
-package dev.troth.checker.evidence;
+package dev.troth.checker.storage;
 
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
