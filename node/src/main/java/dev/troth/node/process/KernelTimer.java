@@ -69,7 +69,7 @@ final class KernelTimer implements AutoCloseable {
     }
 
     private void setTime(Duration delay) {
-        long[] itimerspec = {0, 0, delay.getSeconds(), delay.toNanosPart()};
+        long[] itimerspec = {0, 0, delay.toSeconds(), delay.toNanosPart()};
         int result;
         try {
             result = (int) TIMERFD_SETTIME.invokeExact(
