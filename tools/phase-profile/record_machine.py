@@ -32,11 +32,9 @@ METRIC_PREFIXES = (
     "troth_stage_seconds_sum",
     "troth_term",
 )
-# Linux keeps 15 characters of a thread's name.
+# Linux keeps 15 characters of a thread's name. A replica's workers run one another's stages, so theirs say too little
+# to separate the fold from the other stages.
 THREAD_PREFIXES = {
-    "fold": ("troth-fold", "troth-solve"),
-    "pipeline": ("troth-prepare", "troth-seal", "troth-publish", "troth-timer", "troth-clock"),
-    "api": ("vert.x", "troth-api"),
     "compiler": ("C1 ", "C2 "),
     "collector": ("G1 ", "GC ", "VM Thread"),
     "network": ("troth-peer", "troth-network", "troth-group"),

@@ -28,7 +28,6 @@ LATENCY_TITLES = {
     "deadline_to_effect": "Deadline to effect, at the driver",
     "deadline_to_feed": "Deadline until the feeds return it",
 }
-COMPUTING_CATEGORIES = ("fold", "pipeline", "api", "compiler", "collector", "other")
 BLOCK_STAGES = ("wait", "commit", "execute", "certify")
 # A replica renders its metrics before the recorder reads the time.
 DEADLINE_TOLERANCE_SECONDS = 0.25
@@ -112,11 +111,9 @@ def describe_usage(usages: list[Usage], driver_usages: list[Usage]) -> Iterator[
     percent = defaultdict(float, {category: 100 * cores / core_count for category, cores in threads.items()})
     busy_percent = 100 - get_state_percent(usages, "idle", "iowait", "steal")
     yield "Cores of the replicas' machines", format_numbers(core_count)
-    yield "Computing, % of them", format_numbers(sum(percent[category] for category in COMPUTING_CATEGORIES))
-    yield (
-        f"Of that: {' / '.join(COMPUTING_CATEGORIES)}",
-        format_numbers(*(percent[category] for category in COMPUTING_CATEGORIES)),
-    )
+    computing_percent = count_running_cores(percent) - percent["network"] - percent["storage"]
+    yield "Computing, % of them", format_numbers(computing_percent)
+    yield "Of that: compilers / garbage collection", format_numbers(percent["compiler"], percent["collector"])
     yield "Sending: the replicas' network threads, %", format_numbers(percent["network"])
     yield "Disk: storage threads / I/O wait, %", format_numbers(percent["storage"], get_state_percent(usages, "iowait"))
     yield "Other processes and interrupts, %", format_numbers(busy_percent - count_running_cores(percent))

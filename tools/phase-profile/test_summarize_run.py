@@ -28,8 +28,8 @@ class SummarizeRunTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.samples_file = self.directory / "host.jsonl.gz"
         samples: list[JsonObject] = [{"time": START, "core_count": 4}]
-        for second, fold_millis in enumerate((0, 1000, 2000), start=1):
-            threads = {"org-01/replica-1": {"fold": fold_millis, "network": 400, "queued": 3000}}
+        for second, computing_millis in enumerate((0, 1000, 2000), start=1):
+            threads = {"org-01/replica-1": {"other": computing_millis, "network": 400, "queued": 3000}}
             samples.append({"time": START + second, "ticks": {"user": 300, "idle": 100}, "thread_millis": threads})
         self.samples_file.write_bytes(gzip.compress("".join(json.dumps(sample) + "\n" for sample in samples).encode()))
 
