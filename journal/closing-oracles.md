@@ -130,4 +130,4 @@ Retirements beside postponed rounds failed 1 of 1,000 seeds, by a fault of the c
 ## A false alarm beside lost pledges
 
 A model that tested deferred effects saw the history checker reject an honest activation in 3 of 600 seeds of its own workload. In a round with standby, the home logs no freshness for an owner whose committed pledges are all lost,
-since that owner supports nothing. `ClosingModel.readEvidence` expects it for every committed pledge. With that message filtered, 1,500 seeds passed. The checker is unchanged, and none of the committed workloads has shown it.
+since that owner supports nothing. `ClosingModel.readEvidence` expects it for every committed pledge. With that message filtered, 1,500 seeds passed. The checker now expects no evidence for a lost or displaced pledge in such a round, and `DeferredTimeoutTest` has the case.

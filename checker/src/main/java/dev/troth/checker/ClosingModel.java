@@ -74,7 +74,9 @@ final class ClosingModel {
         evidence = new HashMap<>();
         event.getFreshnessList().forEach(peer -> evidence.put(peer.getOrganizationId(), peer));
         for (HomePledge pledge : round.pledges) {
-            if (!decided || pledge.isCommitted()) {
+            // With standby, such a pledge supports nothing. An omitted owner still counts as one without an answer.
+            boolean isExcluded = round.terms.getStandbyKw() != 0 && (pledge.lost || pledge.displaced);
+            if (!decided || (pledge.isCommitted() && !isExcluded)) {
                 evidence.computeIfAbsent(pledge.organizationId, ProbeModel::createEmptyEvidence);
             }
         }

@@ -5,6 +5,7 @@ import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.proto.DeclineCause.DECLINE_CAUSE_UNACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
+import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.Condition;
@@ -40,6 +41,35 @@ class DeferredTimeoutTest extends ContingencyScenario {
 
         assertThat(listEffects("home")).isEmpty();
         assertThat(getPledge("home:factory").getDeclineCause()).isEqualTo(DECLINE_CAUSE_UNACKNOWLEDGED);
+    }
+
+    @Test
+    void activatesWithoutTheFreshnessOfAnOwnerWhosePledgesAreAllLost() {
+        putResources(400, "home:factory", "north:mill", "east:battery", "west:plant", "west:pump");
+        openRound(ROUND, createRoundTerms(400).setCapKw(800).setStandbyKw(400));
+        submitAccepted(ROUND, "plant", createFirm("west:plant", 400));
+        submitAccepted(ROUND, "pump", createFirm("west:pump", 100));
+        submitAccepted(
+                ROUND,
+                "mill",
+                createFirm("north:mill", 100)
+                        .setCondition(Condition.newBuilder().setRequiresResource("west:pump")));
+        submitAccepted(ROUND, "battery", createFirm("east:battery", 100));
+        submitAccepted(
+                ROUND,
+                "factory",
+                createFirm("home:factory", 100)
+                        .setCondition(Condition.newBuilder().setRequiresResource("east:battery")));
+        federation.runUntil(DEADLINE - 2_000);
+        federation.pause("east", DEADLINE + 8_000);
+        runUntilEffect("west");
+        respond(EFFECT_RESPONSE_DECLINED, "west:pump");
+        assertThat(listEffects("home")).isEmpty();
+
+        runUntilEffect("home");
+        federation.runFor(2_000);
+
+        assertThat(getPledge("north:mill").getConditionLost()).isTrue();
     }
 
     private void decideWithDeferredFactory(String peakerId) {
