@@ -73,6 +73,11 @@ public final class AcceptedPledges implements ClosingPledges {
     /** Set only once the round accepts no more pledges. */
     private @Nullable Solver solver;
 
+    /** Only while {@link #reusesSolver} is set, because no memory is charged for it. */
+    private @Nullable Solver reusedSolver;
+
+    private boolean reusesSolver;
+
     private long stateChangeCount;
 
     /** Whether chunks drop their large offers from the heap. */
@@ -194,10 +199,20 @@ public final class AcceptedPledges implements ClosingPledges {
         if (solver != null) {
             return solver;
         }
-        if (terms.getCapKw() == 0 && !hasConditions()) {
-            return Solver.compileUnconditional(terms, size, this::getKw, index -> getCountedKw(index) > 0);
+        if (reusedSolver != null) {
+            return reusedSolver;
         }
-        return Solver.compile(terms, rules, viewCandidates());
+        Solver compiled = terms.getCapKw() == 0 && !hasConditions()
+                ? Solver.compileUnconditional(terms, size, this::getKw, index -> getCountedKw(index) > 0)
+                : Solver.compile(terms, rules, viewCandidates());
+        reusedSolver = reusesSolver ? compiled : null;
+        return compiled;
+    }
+
+    /** While {@code isReused} is set, the solver is compiled at most once, and no pledge may be added. */
+    void setSolverReuse(boolean isReused) {
+        reusesSolver = isReused;
+        reusedSolver = null;
     }
 
     @Nullable

@@ -53,6 +53,7 @@ final class RecordedOrganization {
     private static final long CHECKPOINT_LEAD_MILLIS = 1_500;
     private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 3_000;
     private static final int MAX_ACKNOWLEDGEMENTS_PER_BLOCK = 5_000;
+    private static final int DECLINE_PERCENT = Integer.getInteger("decline-percent", 0);
     private static final int MEMBER_COUNT = 3;
     private static final int SALT_SEED_SIZE = 16;
     private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
@@ -189,10 +190,14 @@ final class RecordedOrganization {
                         && !acknowledgements.isEmpty()
                         && acknowledgements.getFirst().dueMillis() <= timeMillis;
                 count++) {
+            boolean isDeclined = DECLINE_PERCENT > 0 && random.nextInt(100) < DECLINE_PERCENT;
             addCommand(Command.newBuilder()
                     .setRespondToEffect(RespondToEffectRequest.newBuilder()
                             .setEffectId(acknowledgements.removeFirst().effectId())
-                            .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)));
+                            .setResponse(
+                                    isDeclined
+                                            ? EffectResponse.EFFECT_RESPONSE_DECLINED
+                                            : EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)));
         }
     }
 
