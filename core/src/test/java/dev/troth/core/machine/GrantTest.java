@@ -115,7 +115,7 @@ class GrantTest extends ScriptedGrants {
         assertThat(round.tryPledge(createFirm(PLANT, 40)).getMessage()).isEmpty();
         ScriptedRound later = announceRound("c");
 
-        assertThat(later.tryPledge(createFirm(PLANT, 61)).getMessage()).contains("a shared pledge cannot use");
+        assertThat(later.tryPledge(createFirm(PLANT, 61)).getMessage()).contains("escrow=SHARED cannot use");
         assertThat(later.tryPledge(createShared(PLANT, 61)).getCode()).isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
     }
 
