@@ -33,7 +33,7 @@ public enum Mutation {
     CLOSURE_CONDITIONAL_KW_IGNORED,
     /** One invalid closure entry discards the rest of its delivery. */
     CLOSURE_DISCARDED_AFTER_DEFECT,
-    /** A round's summary stays pending while the round sends its next message. */
+    /** A round's summary stays pending until the block ends, while the round sends its next message. */
     CLOSURE_FOLLOWS_NEXT_MESSAGE,
     /** A summary takes the oldest closure entry, so one missing entry shifts those of the later rounds. */
     CLOSURE_PAIRED_BY_POSITION,

@@ -115,7 +115,7 @@ public final class StateMachine {
         dispatcher.fireTimers();
         Retirements retirements = actors.organization.getRetirements();
         sendPostponedMessages(dispatcher, input.block.getCheckpoint() || retirements.hasClosingStreams());
-        actors.rounds.getClosures().flushClosures();
+        actors.rounds.getClosures().endBlock();
         retirements.closeStreams();
         flow.sendUpdates();
         KeySet nextKeySet = actors.organization.endBlock();

@@ -4,6 +4,7 @@ import dev.troth.core.actor.Streams;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.Mutation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +56,15 @@ public final class ClosureBuilder {
         return pendingBytes;
     }
 
-    /** Sends every pending summary. Call it before the next message of such a round, and before the block ends. */
+    /** Sends every pending summary. Call it before the next message of such a round. */
     public void flushClosures() {
+        if (!Mutation.CLOSURE_FOLLOWS_NEXT_MESSAGE.isActive()) {
+            endBlock();
+        }
+    }
+
+    /** Sends every pending summary. */
+    public void endBlock() {
         if (lastClosure == null) {
             return;
         }
