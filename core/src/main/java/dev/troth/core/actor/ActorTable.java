@@ -37,6 +37,11 @@ public final class ActorTable<T extends Actor> {
     /** The last actor that {@link #peek} loaded, because one request peeks several times. It is never resident. */
     private @Nullable T lastPeeked;
 
+    /** Stored actors that are not resident, so they cannot change. Loading one removes it. */
+    private Map<String, T> preloaded = new HashMap<>();
+
+    private long preloadedBytes;
+
     public ActorTable(Function<String, @Nullable T> retiredLoader) {
         this.retiredLoader = retiredLoader;
     }
@@ -166,7 +171,32 @@ public final class ActorTable<T extends Actor> {
         }
     }
 
+    /** Reads a retired actor ahead of its use. Returns false, and reads nothing, once the preloaded ones have {@code maxBytes}. */
+    public boolean preloadRetired(String id, long maxBytes) {
+        if (preloadedBytes >= maxBytes) {
+            return false;
+        }
+        T actor = isResident(id) || preloaded.containsKey(id) ? null : readRetired(id);
+        if (actor != null) {
+            preloaded.put(id, actor);
+            preloadedBytes += actor.estimateRetiredBytes();
+        }
+        return true;
+    }
+
+    public void clearPreloaded() {
+        if (preloadedBytes > 0) {
+            preloaded = new HashMap<>();
+            preloadedBytes = 0;
+        }
+    }
+
     private @Nullable T loadRetired(String id) {
+        T actor = preloaded.remove(id);
+        return actor != null ? actor : readRetired(id);
+    }
+
+    private @Nullable T readRetired(String id) {
         T actor = retiredLoader.apply(id);
         if (actor != null) {
             actor.mayHaveLiveRow = false;

@@ -145,11 +145,12 @@ public final class StateMachine {
     }
 
     /**
-     * Does a little of the work of an imminent common deadline, and returns whether more remains. Call it between blocks, on
+     * Does a little of the work of an imminent common deadline or of imminent warnings, and returns whether more remains. Call it between blocks, on
      * the thread that calls {@link #execute}. No output depends on whether or how often it is called.
      */
     public boolean prepareDecisions() {
-        return decisionPreparer.runStep(actors, timeMillis);
+        return decisionPreparer.runStep(actors, timeMillis)
+                || actors.rounds.getWarnings().preloadRounds(timeMillis, () -> getCacheBytes() / 2);
     }
 
     /** Returns the large rounds that the last block postponed for the first time. Running the tasks is optional. */
@@ -279,10 +280,12 @@ public final class StateMachine {
         // This input's lookups, and those of every later one, saw all rows up to its storedHeight.
         if (input.storedHeight > evictedHeight) {
             evictedHeight = input.storedHeight;
-            actors.evictStored(
-                    evictedHeight,
-                    Math.max(0, heapBudgetBytes - actors.getChargedBytes()) / FREE_BYTES_PER_RETAINED_BYTE);
+            actors.evictStored(evictedHeight, getCacheBytes());
         }
+    }
+
+    private long getCacheBytes() {
+        return Math.max(0, heapBudgetBytes - actors.getChargedBytes()) / FREE_BYTES_PER_RETAINED_BYTE;
     }
 
     private List<RowSource> captureChanges(long height) {

@@ -123,6 +123,24 @@ final class OwnerMonitor {
         return Math.min(Math.max(nowMillis, getNextDueMillis()), reachability.getNextTimerMillis(nowMillis));
     }
 
+    BitSet findOverdueOwners(long nowMillis) {
+        return reachability.findOverdueOwners(nowMillis);
+    }
+
+    boolean hasDueRound(long nowMillis) {
+        return getNextDueMillis() <= nowMillis;
+    }
+
+    /** Returns the rounds that would log the unreachability of one of {@code owners} now. */
+    List<String> listMonitoredRoundIds(BitSet owners, long nowMillis) {
+        return rows.stream()
+                .filter(row -> nowMillis >= row.getWindow().getStartMillis() - LEAD_MILLIS
+                        && nowMillis < row.getWindow().getEndMillis()
+                        && PledgeSets.decode(row.getOwners()).intersects(owners))
+                .map(MonitoredOwnersRow::getRoundId)
+                .toList();
+    }
+
     long getChargedBytes() {
         return BYTES_PER_ROUND * rows.size();
     }

@@ -80,6 +80,17 @@ final class OwnerReachability {
         return updatedIndexes;
     }
 
+    /** Returns the indexes of the owners that become unreachable unless they answer within the time of a failover. */
+    BitSet findOverdueOwners(long nowMillis) {
+        BitSet indexes = new BitSet();
+        for (MonitoredOwnerRow owner : owners) {
+            if (!owner.getUnreachable() && getUpdateMillis(owner, nowMillis) <= nowMillis + FAILOVER_MILLIS) {
+                indexes.set(owner.getIndex());
+            }
+        }
+        return indexes;
+    }
+
     void sendDueProbes(long nowMillis) {
         for (MonitoredOwnerRow owner : owners) {
             if (getProbeMillis(owner, nowMillis) <= nowMillis) {

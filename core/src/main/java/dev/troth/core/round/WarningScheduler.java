@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The timers of {@link WarningRules} and {@link OwnerMonitor}. A settled round leaves memory, and is read again if its timer fires. */
 public final class WarningScheduler {
@@ -23,6 +24,7 @@ public final class WarningScheduler {
     private final BiConsumer<RoundActor, RoundEvent> recorder;
     private final StoredTimers timers = new StoredTimers(Table.WARNING_TIMER);
     private final OwnerMonitor owners;
+    private final RoundPreloader preloader;
 
     WarningScheduler(
             StateReader store,
@@ -36,6 +38,7 @@ public final class WarningScheduler {
         this.evaluator = evaluator;
         this.recorder = recorder;
         owners = new OwnerMonitor(store, probes, rounds, recorder);
+        preloader = new RoundPreloader(rounds, owners);
         Table.WARNING_TIMER.scanRows(store, RoundTimerRow.parser(), timers::restoreTimer);
     }
 
@@ -82,6 +85,11 @@ public final class WarningScheduler {
             }
             work += RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
         }
+    }
+
+    /** See {@link RoundPreloader#runStep}. */
+    public boolean preloadRounds(long nowMillis, LongSupplier maxBytes) {
+        return preloader.runStep(nowMillis, maxBytes);
     }
 
     public long getNextTimerMillis(long lastBlockMillis) {

@@ -24,6 +24,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.state.Table;
+import dev.troth.core.store.EncodedRow;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Event;
 import dev.troth.proto.RoundEvent;
@@ -62,6 +64,28 @@ class OwnerMonitoringTest extends AcknowledgedRoundScenario {
         assertThat(getRound(ROUND_ID).getAssuredKw()).isEqualTo(800);
         assertThat(federation.getOrganizations()).allMatch(organization -> organization.notices.isEmpty());
         Promises.checkAll(federation);
+    }
+
+    @Test
+    void readsTheRoundsOfAnOverdueOwnerBeforeItIsUnreachable() {
+        finalizeAndAcknowledge(createRoundTerms(800));
+        TestOrganization home = federation.getOrganization("home");
+        long probeMillis = (WINDOW_START / 8_000 + 4) * 8_000;
+        federation.runUntil(probeMillis - 100);
+        home.heapBudgetBytes = 1L << 30;
+        federation.isolate("east", probeMillis + 60_000);
+        federation.runUntil(probeMillis + 2_000);
+        // Only a block starts the reads. An organization with many rounds makes dozens a second.
+        federation.execute("home", AGENT, createResponse("home:unknown", EFFECT_RESPONSE_DECLINED));
+        assertThat(listChanges()).isEmpty();
+
+        // The home warns only if it has read this row already.
+        EncodedRow deletion = Table.ARCHIVED_ROUND.encodeDeletion(ROUND_ID);
+        assertThat(home.store.get(deletion.key())).isNotNull();
+        home.store.write(List.of(deletion));
+        federation.runFor(2_000);
+
+        assertThat(listReasons("west")).containsExactly(WARNING_REASON_CONDITION_AT_RISK);
     }
 
     @Test

@@ -68,6 +68,11 @@ public final class ApiMemory {
         return new Charge(largeResponses, tokenName, Math.min(bytes, LARGE_RESPONSE_CAPACITY_BYTES / 3));
     }
 
+    /** Returns whether large unread responses hold less than half of their pool. */
+    boolean hasSpareResponseCapacity() {
+        return largeResponses.getUsedBytes() < usableFraction * LARGE_RESPONSE_CAPACITY_BYTES / 2;
+    }
+
     /** Returns what calls hold, without their connections. */
     public long getUsedBytes() {
         return pools.stream().mapToLong(AdmissionControl::getUsedBytes).sum();

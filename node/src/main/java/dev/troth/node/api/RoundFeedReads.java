@@ -23,7 +23,15 @@ final class RoundFeedReads {
     /** Belongs to the API executor. */
     private static final class WaitState {
         WaitRegistry.@Nullable Waiter waiter;
-        boolean isCancelled;
+        /** The page's executor reads it too. */
+        volatile boolean isCancelled;
+    }
+
+    /** What a poll has waited for. Each value includes the earlier ones. */
+    private enum Admission {
+        NONE,
+        PACER,
+        THROTTLE
     }
 
     private record Poll(
@@ -39,6 +47,7 @@ final class RoundFeedReads {
     private final RoundFeed feed;
     private final ArchivedRoundUpdates archive;
     private final OpenRoundIndex openRounds;
+    private final PageThrottle throttle;
     private final Executor executor;
     private final SerialExecutor apiExecutor;
 
@@ -54,6 +63,7 @@ final class RoundFeedReads {
             ReplicaService replica,
             RoundFeed feed,
             ArchivedRoundUpdates archive,
+            ApiMemory memory,
             SerialExecutor executor,
             SerialExecutor apiExecutor) {
         this.environment = environment;
@@ -62,6 +72,7 @@ final class RoundFeedReads {
         this.archive = archive;
         this.executor = executor;
         openRounds = new OpenRoundIndex(replica, feed, executor);
+        throttle = new PageThrottle(executor, memory::hasSpareResponseCapacity);
         this.apiExecutor = apiExecutor;
         waiters = new WaitRegistry(environment, apiExecutor);
         pacer = new PollPacer(environment::getMonotonicNanos, apiExecutor, waiters);
@@ -97,7 +108,7 @@ final class RoundFeedReads {
         continueWith(
                 poll,
                 replica.readCertified(request.getStale(), () -> true),
-                () -> readOrWait(poll, parseCursor(request), /* hasPermit= */ false));
+                () -> readOrWait(poll, parseCursor(request), Admission.NONE));
         return poll.result();
     }
 
@@ -116,18 +127,18 @@ final class RoundFeedReads {
                 : cursor;
     }
 
-    private void readOrWait(Poll poll, RoundCursor cursor, boolean hasPermit) {
-        fillPage(poll, new RoundUpdatePage(poll.filter(), poll.limit(), cursor), hasPermit);
+    private void readOrWait(Poll poll, RoundCursor cursor, Admission admission) {
+        fillPage(poll, new RoundUpdatePage(poll.filter(), poll.limit(), cursor), admission);
     }
 
-    private void fillPage(Poll poll, RoundUpdatePage page, boolean hasPermit) {
+    private void fillPage(Poll poll, RoundUpdatePage page, Admission admission) {
         long end = feed.getEnd();
         String listingCursor = page.getCursor().listingCursor();
         // The listing of a state that is older than the cursor could lack a round that opened before it.
         if (listingCursor != null && !page.isFull() && page.getCursor().position() <= end) {
             CompletableFuture<Void> load = openRounds.catchUp();
             if (load != null) {
-                continueWith(poll, load, () -> fillPage(poll, page, hasPermit));
+                continueWith(poll, load, () -> fillPage(poll, page, admission));
                 return;
             }
             page.addOpenRounds(
@@ -141,26 +152,26 @@ final class RoundFeedReads {
                     continueWith(
                             poll,
                             archive.readRange(position, gapEnd).thenAcceptAsync(page::addArchivedRange, executor),
-                            () -> fillPage(poll, page, hasPermit));
+                            () -> fillPage(poll, page, admission));
                     return;
                 }
             }
         }
-        respondOrWait(poll, page, hasPermit);
+        respondOrWait(poll, page, admission);
     }
 
-    private void respondOrWait(Poll poll, RoundUpdatePage page, boolean hasPermit) {
+    private void respondOrWait(Poll poll, RoundUpdatePage page, Admission admission) {
         if (page.isFull()
-                || (hasPermit && !page.isEmpty())
+                || (admission != Admission.NONE && !page.isEmpty())
                 || poll.deadlineNanos() - environment.getMonotonicNanos() <= 0) {
-            sendPage(poll, page);
+            sendPage(poll, page, admission);
         } else if (page.isEmpty()) {
             RoundCursor cursor = page.getCursor();
             apiExecutor.execute(() -> waitForUpdate(poll, cursor));
         } else {
             apiExecutor.execute(() -> {
                 if (pacer.tryAcquirePermit()) {
-                    executor.execute(() -> sendPage(poll, page));
+                    executor.execute(() -> sendPage(poll, page, admission));
                 } else {
                     waitForPermit(poll, page.getStart());
                 }
@@ -168,13 +179,28 @@ final class RoundFeedReads {
         }
     }
 
-    private void sendPage(Poll poll, RoundUpdatePage page) {
-        poll.result().complete(page.toResponse(replica.getOrganizationId()));
+    private void sendPage(Poll poll, RoundUpdatePage page, Admission admission) {
+        if (admission == Admission.THROTTLE || !page.isLarge() || throttle.admitsPage()) {
+            poll.result().complete(page.toResponse(replica.getOrganizationId()));
+            return;
+        }
+        // The page is built again at its turn, because nothing is charged for it meanwhile.
+        RoundCursor start = page.getStart();
+        throttle.enqueuePage(poll.tokenName(), () -> {
+            try {
+                if (poll.waiting().isCancelled) {
+                    throw new ApiException(Futures.CANCELLED);
+                }
+                readOrWait(poll, start, Admission.THROTTLE);
+            } catch (RuntimeException e) {
+                poll.result().completeExceptionally(new ApiException(Futures.toApiError(e)));
+            }
+        });
     }
 
     private void waitForUpdate(Poll poll, RoundCursor cursor) {
         if (feed.hasUpdateFrom(cursor.position())) {
-            resumePoll(poll, cursor, /* hasPermit= */ false);
+            resumePoll(poll, cursor, Admission.NONE);
             return;
         }
         registerPoll(poll, poll.filter().topic().getWaitKey(), () -> {
@@ -183,7 +209,7 @@ final class RoundFeedReads {
                     ? new RoundCursor(signalledPosition, null)
                     : cursor;
             if (pacer.tryAcquirePermit()) {
-                resumePoll(poll, next, /* hasPermit= */ true);
+                resumePoll(poll, next, Admission.PACER);
             } else {
                 waitForPermit(poll, next);
             }
@@ -192,7 +218,7 @@ final class RoundFeedReads {
 
     private void waitForPermit(Poll poll, RoundCursor cursor) {
         String key = pacer.enqueuePoll(poll.filter().topic().getWaitKey(), poll.tokenName());
-        registerPoll(poll, key, () -> resumePoll(poll, cursor, /* hasPermit= */ true));
+        registerPoll(poll, key, () -> resumePoll(poll, cursor, Admission.PACER));
     }
 
     /** Runs {@code continuation} at the signal of {@code key} or at the poll's deadline, unless the call ends first. */
@@ -217,8 +243,8 @@ final class RoundFeedReads {
         }
     }
 
-    private void resumePoll(Poll poll, RoundCursor cursor, boolean hasPermit) {
-        continueWith(poll, CompletableFuture.allOf(), () -> readOrWait(poll, cursor, hasPermit));
+    private void resumePoll(Poll poll, RoundCursor cursor, Admission admission) {
+        continueWith(poll, CompletableFuture.allOf(), () -> readOrWait(poll, cursor, admission));
     }
 
     /** Unlike composed futures, this retains nothing for each update that wakes a poll and misses its window. */

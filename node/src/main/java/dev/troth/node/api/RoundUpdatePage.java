@@ -10,6 +10,8 @@ final class RoundUpdatePage {
     /** In updates examined. A page ends here even if it is empty, so that no filter makes a request long. */
     private static final int MAX_WORK = 20_000;
 
+    private static final int MAX_SMALL_BYTES = 8 << 10;
+
     /** A read of the store costs about as much as this many updates. */
     private static final int WORK_PER_READ = 20;
 
@@ -38,6 +40,10 @@ final class RoundUpdatePage {
 
     private int getMissingCount() {
         return limit - response.getUpdatesCount();
+    }
+
+    boolean isLarge() {
+        return byteCount > MAX_SMALL_BYTES;
     }
 
     boolean isEmpty() {

@@ -207,6 +207,7 @@ public final class TrothService {
                 replica,
                 roundFeed,
                 new ArchivedRoundUpdates(replica, bulkExecutor),
+                memory,
                 smallViewExecutor,
                 executor);
         archiveReads = new ArchiveReads(replica, bulkExecutor);

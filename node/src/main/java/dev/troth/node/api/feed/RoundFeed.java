@@ -2,6 +2,8 @@ package dev.troth.node.api.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.troth.core.block.ChainState;
 import dev.troth.core.store.EncodedRow;
@@ -43,7 +45,16 @@ public final class RoundFeed implements Projection {
     /** Only the archive has these updates. */
     public record Gap(long end) implements Lookup {}
 
+    /** Parsing multiplies a row's size by up to about this. */
+    private static final int HEAP_BYTES_PER_ROW_BYTE = 8;
+
     private final StateReader store;
+
+    /** By end position. Readers that are further behind then share their updates too, and with them the encodings. */
+    private final Cache<Long, StoredRoundUpdates> parsedRows = CacheBuilder.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
+            .weigher((Long _, StoredRoundUpdates row) -> 256 + HEAP_BYTES_PER_ROW_BYTE * row.getSerializedSize())
+            .build();
 
     /** Those in [{@link #recentStart}, {@link #end}). */
     private final List<Entry> recentEntries = new ArrayList<>();
@@ -65,6 +76,7 @@ public final class RoundFeed implements Projection {
     }
 
     private void continueAfter(long storedHeight) {
+        parsedRows.invalidateAll();
         recentEntries.clear();
         recentStart = RoundCursor.getPosition(storedHeight + 1, 0);
         capturedEnd = recentStart;
@@ -95,7 +107,7 @@ public final class RoundFeed implements Projection {
             return new Gap(memoryStart);
         }
         long rowEnd = ByteBuffer.wrap(rows.getFirst().key()).getLong(1);
-        StoredRoundUpdates stored = parseRow(rows.getFirst(), rowEnd);
+        StoredRoundUpdates stored = parsedRows.asMap().computeIfAbsent(rowEnd, _ -> parseRow(rows.getFirst(), rowEnd));
         if (stored.getStartPosition() > start) {
             return new Gap(stored.getStartPosition());
         }
