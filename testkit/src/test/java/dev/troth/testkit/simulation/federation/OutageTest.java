@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -180,6 +181,29 @@ class OutageTest extends AgentScenario {
     }
 
     @Test
+    @Tag("known-issue")
+    void endsAnOutageByAPutThatOmitsItsStep() {
+        setAgents("battery", FIRST);
+        reportOutage(OPERATOR, Duration.ZERO);
+
+        putSchedule(Duration.ofHours(2), 100);
+
+        assertThat(readResource("battery", Duration.ofMinutes(5)).getFreeKw()).isEqualTo(1_000);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void losesTheAgentsStepInsideAnOutageThatEndsEarly() {
+        setAgents("battery", FIRST);
+        putSchedule(Duration.ofMinutes(10), 100);
+        reportOutage(OPERATOR, Duration.ZERO);
+
+        endOutage(OPERATOR);
+
+        assertThat(readResource("battery", Duration.ofMinutes(15)).getFreeKw()).isEqualTo(1_000);
+    }
+
+    @Test
     void refusesNewPledgesWhileAWithdrawalAwaitsTheHome() {
         openRound(Duration.ofMinutes(10));
         submit(ROUND_ID, "open", createTerms("battery", 1));
@@ -250,6 +274,19 @@ class OutageTest extends AgentScenario {
                 .setTerms(terms)
                 .build();
         return service -> service.submitPledge(ADMIN, request);
+    }
+
+    /** The agent replaces the battery's schedule with one step of 10 minutes. */
+    private void putSchedule(Duration untilStart, long capacityKw) {
+        Resource resource = readResource("battery", Duration.ZERO);
+        var request = PutResourceRequest.newBuilder().setName("battery").setIfVersion(resource.getVersion());
+        request.getTermsBuilder()
+                .mergeFrom(resource.getTerms())
+                .clearSchedule()
+                .addScheduleBuilder()
+                .setCapacityKw(capacityKw)
+                .setWindow(createWindow(untilStart, Duration.ofMinutes(10)));
+        call(getReplica(0), service -> service.putResource(FIRST, request.build()));
     }
 
     private Window createWindow(Duration untilStart, Duration length) {
