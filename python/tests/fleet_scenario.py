@@ -174,6 +174,7 @@ def run_scenario(options, work_directory):
         "id"
     ]
 
+    wait_until(lambda: round_id in str(agent.list_round_updates({"eligible": True})), "the round is eligible")
     killer.arm("bid")
     start_time = time.time()
     bids = [
@@ -183,6 +184,8 @@ def run_scenario(options, work_directory):
     pledges = require_results(agent.submit_pledges(bids))
     print(f"bid in {time.time() - start_time:.2f} s", flush=True)
     require({pledge["status"] for pledge in pledges} == {"ACCEPTED"}, "a pledge is not accepted")
+    listed_ids = [pledge["id"] for pledge in agent.list_pledges(undecided=True)]
+    require(sorted(listed_ids) == sorted(pledge["id"] for pledge in pledges), "the listing differs from the bids")
     killer.arm("verify", "acknowledge")
     if options.freeze_file:
         options.freeze_file.unlink()

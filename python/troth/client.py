@@ -220,10 +220,10 @@ class Client:
     def list_undecided_rounds(self) -> Iterator[Round]:
         return self._list_collection("rounds")
 
-    def _list_collection(self, collection: str) -> Iterator[Any]:
+    def _list_collection(self, collection: str, **query: str) -> Iterator[Any]:
         cursor = ""
         while True:
-            page = self._send_request(Request("GET", build_target(collection, after=cursor), collection))
+            page = self._send_request(Request("GET", build_target(collection, after=cursor, **query), collection))
             yield from page[collection]
             if not (cursor := page.get("next_cursor")):
                 return
@@ -232,7 +232,8 @@ class Client:
         self, round_filter: RoundFilter | None = None, after: str = "", wait: float = 0
     ) -> RoundUpdatePage:
         """Returns one page of the round feed. Without `after`, the feed starts with the open rounds."""
-        target = build_target("round-updates", after=after, **cast(dict[str, str], round_filter or {}))
+        query = {name: "true" if value is True else cast(str, value) for name, value in (round_filter or {}).items()}
+        target = build_target("round-updates", after=after, **query)
         return cast(RoundUpdatePage, self._send_request(Request("GET", target, "updates"), wait))
 
     def submit_pledge(self, round_id: str, name: str, terms: PledgeTerms) -> Pledge:
@@ -279,6 +280,13 @@ class Client:
         target = _build_pledge_target(round_id, name) + ("?with_product=true" if with_product else "")
         response = self._send_request(Request("GET", target, "status"))
         return self._verify_pledge(round_id, name, response)
+
+    def list_pledges(self, resource: str = "", *, undecided: bool = False) -> Iterator[Pledge]:
+        """Yields the pledges of undecided rounds, and then those of decided ones, latest first. They have no receipts.
+
+        The pledges of a round that is decided meanwhile can appear twice.
+        """
+        return self._list_collection("pledges", resource=resource, undecided="true" if undecided else "", limit="5000")
 
     def get_pledges(self, lookups: Iterable[PledgeLookup]) -> list[Pledge | ApiError | VerificationError]:
         """As `get_pledge` for each."""

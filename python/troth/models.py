@@ -279,6 +279,7 @@ class RoundFilter(TypedDict, total=False):
     kind: Literal["OPENING", "OUTCOME"]
     window_start: str
     window_end: str
+    eligible: bool
 
 
 class RoundUpdatePage(TypedDict):

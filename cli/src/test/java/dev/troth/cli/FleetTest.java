@@ -24,6 +24,8 @@ class FleetTest {
         try (var runner = new ManualRunner(directory)) {
             assertThat(runner.runScript(runner.addBlockTimeFreeze(example)))
                     .containsSubsequence(
+                            "{\"updates\":[{\"id\":\"org-01:peak\"",
+                            "{\"pledges\":[{\"id\":\"org-01:p",
                             "FINALIZED: 8 kW committed",
                             "{\"effect_id\":\"org-01:p1\",\"effect_response\":\"ACKNOWLEDGED\"}",
                             "effect_id=org-01:p3 was not issued",

@@ -29,6 +29,8 @@ import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListPledgesRequest;
+import dev.troth.proto.ListPledgesResponse;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundUpdatesRequest;
@@ -321,6 +323,11 @@ public final class TrothClient implements AutoCloseable {
     public CompletableFuture<Pledge> getPledge(GetPledgeRequest request) {
         return read(TrothGrpc.getGetPledgeMethod(), request)
                 .thenCompose(pledge -> verifyReportedTerms(request.getRoundId(), request.getName(), pledge));
+    }
+
+    /** Returns one page, without receipts. Follow {@code next_cursor} until it is empty. */
+    public CompletableFuture<ListPledgesResponse> listPledges(ListPledgesRequest request) {
+        return read(TrothGrpc.getListPledgesMethod(), request);
     }
 
     /** As {@link #getPledge} for each. */

@@ -6,6 +6,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
+import dev.troth.core.view.PledgeListing;
 import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.OutcomeSummary;
@@ -92,12 +93,30 @@ public final class ParticipationViews {
             int endIndex,
             long maxLargeBytes,
             Predicate<PledgeState> statusFilter) {
+        PledgeListing.Decoder decoder =
+                captureDecoder(resources, round, firstIndex, endIndex, maxLargeBytes, statusFilter);
+        return (resourceFilter, maxTermsBytes) -> decoder.listPledges(resourceFilter, Integer.MAX_VALUE, maxTermsBytes);
+    }
+
+    /** As {@link #capturePledges}, for pledges of any status. */
+    public static PledgeListing.Decoder captureOfferedPledges(
+            Resources resources, Participation round, int firstIndex, int endIndex, long maxLargeBytes) {
+        return captureDecoder(resources, round, firstIndex, endIndex, maxLargeBytes, _ -> true);
+    }
+
+    private static PledgeListing.Decoder captureDecoder(
+            Resources resources,
+            Participation round,
+            int firstIndex,
+            int endIndex,
+            long maxLargeBytes,
+            Predicate<PledgeState> statusFilter) {
         String roundId = round.getId();
         IntFunction<String> resourceIds = resources.captureIds();
         List<Supplier<PledgePage>> pages = PledgeRange.captureChunks(
                 CAPACITY, firstIndex, endIndex, maxLargeBytes, round.getPledges()::capturePageForRead);
-        return (resourceFilter, maxTermsBytes) ->
-                PledgeRange.readChunks(pages, CAPACITY, firstIndex, endIndex, maxTermsBytes, (page, index) -> {
+        return (resourceFilter, maxCount, maxTermsBytes) -> PledgeRange.readChunks(
+                pages, CAPACITY, firstIndex, endIndex, maxCount, maxTermsBytes, (page, index) -> {
                     String resourceId =
                             resourceIds.apply((int) page.get(index % CAPACITY, PledgeField.RESOURCE_NUMBER));
                     PledgeSnapshot pledge = new PledgeSnapshot(roundId, resourceId, page, index % CAPACITY);

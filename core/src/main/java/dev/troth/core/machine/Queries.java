@@ -5,6 +5,7 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.ResourceViews;
+import dev.troth.core.view.PledgeListing;
 import dev.troth.core.view.PledgeView;
 import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.RoundPriority;
@@ -163,6 +164,11 @@ final class Queries implements StateQueries {
     }
 
     @Override
+    public PledgeListing listOwnPledges(String after, boolean includesDecided) {
+        return new PledgeListingCapture(machine.getActors()).captureListing(after, includesDecided);
+    }
+
+    @Override
     public @Nullable PledgeView getPledge(String name) {
         return machine.getActors().escrow.peekPledge(name);
     }
@@ -239,7 +245,7 @@ final class Queries implements StateQueries {
         return after.isEmpty() ? 0 : (int) parseCursor(after, Integer.MAX_VALUE);
     }
 
-    private static long parseCursor(String text, long maximum) {
+    static long parseCursor(String text, long maximum) {
         long value;
         try {
             value = Long.parseLong(text);
@@ -252,7 +258,7 @@ final class Queries implements StateQueries {
         return value;
     }
 
-    private static ApiException createCursorException() {
+    static ApiException createCursorException() {
         return ApiErrors.createException(
                 ERROR_CODE_INVALID_ARGUMENT, "after must be the next_cursor of an earlier page of this listing");
     }

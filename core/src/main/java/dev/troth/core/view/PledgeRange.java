@@ -56,12 +56,24 @@ public interface PledgeRange {
             int endIndex,
             long maxTermsBytes,
             BiFunction<C, Integer, @Nullable Pledge> decoder) {
+        return readChunks(chunks, chunkCapacity, firstIndex, endIndex, Integer.MAX_VALUE, maxTermsBytes, decoder);
+    }
+
+    /** As the other overload, and it also stops at {@code maxCount} pledges. */
+    static <C> Page readChunks(
+            List<Supplier<C>> chunks,
+            int chunkCapacity,
+            int firstIndex,
+            int endIndex,
+            int maxCount,
+            long maxTermsBytes,
+            BiFunction<C, Integer, @Nullable Pledge> decoder) {
         List<Pledge> pledges = new ArrayList<>();
         long termsBytes = 0;
         C chunk = null;
         int index = firstIndex;
         int capturedEndIndex = Math.min(endIndex, (firstIndex / chunkCapacity + chunks.size()) * chunkCapacity);
-        for (; index < capturedEndIndex && termsBytes < maxTermsBytes; index++) {
+        for (; index < capturedEndIndex && pledges.size() < maxCount && termsBytes < maxTermsBytes; index++) {
             if (chunk == null || index % chunkCapacity == 0) {
                 chunk = chunks.get(index / chunkCapacity - firstIndex / chunkCapacity)
                         .get();

@@ -67,6 +67,9 @@ public interface StateQueries {
     @Nullable
     PledgeView getPledge(String name);
 
+    /** Captures the next part of the listing that {@code ListPledgesResponse} describes, in about a millisecond. */
+    PledgeListing listOwnPledges(String after, boolean includesDecided);
+
     /**
      * Maps each pledge on a resource that can still get an effect during {@code window} to its round, earliest deadline
      * first. Those that await the home's answer come last. It visits every own pledge of the unfinished rounds that overlap.

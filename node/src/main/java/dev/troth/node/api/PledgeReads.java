@@ -11,6 +11,8 @@ import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetPledgeResult;
 import dev.troth.proto.GetPledgesRequest;
 import dev.troth.proto.GetPledgesResponse;
+import dev.troth.proto.ListPledgesRequest;
+import dev.troth.proto.ListPledgesResponse;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Pledge;
@@ -28,7 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads this organization's pledges by name, with their receipts, filtered to what the caller may see. */
+/** Reads this organization's pledges, filtered to what the caller may see. */
 final class PledgeReads {
     /** Each lookup may read the disk, so the fold executes blocks between two reads of this many. */
     private static final int MAX_LOOKUPS_PER_READ = 100;
@@ -114,6 +116,10 @@ final class PledgeReads {
         List<Lookup> valid =
                 lookups.stream().filter(lookup -> lookup.error == null).toList();
         return runLookups(caller, valid, batchExecutor).thenApplyAsync(_ -> createResponse(lookups), batchExecutor);
+    }
+
+    CompletableFuture<ListPledgesResponse> listPledges(Caller caller, ListPledgesRequest request) {
+        return new PledgeListPage(replica, batchExecutor, caller, request).fillPage();
     }
 
     private static void requireValid(GetPledgeRequest request) {

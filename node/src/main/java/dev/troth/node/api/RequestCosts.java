@@ -5,6 +5,7 @@ import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.GetPledgeResult;
 import dev.troth.proto.GetPledgesResponse;
+import dev.troth.proto.ListPledgesResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Round;
@@ -82,6 +83,7 @@ public final class RequestCosts {
     public static long estimateResponse(Message response) {
         Stream<Pledge> pledges = switch (response) {
             case Round round -> round.getPledgesList().stream();
+            case ListPledgesResponse page -> page.getPledgesList().stream();
             case GetPledgesResponse lookups -> lookups.getResultsList().stream().map(GetPledgeResult::getPledge);
             default -> Stream.empty();
         };

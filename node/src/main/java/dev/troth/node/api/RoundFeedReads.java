@@ -3,16 +3,19 @@ package dev.troth.node.api;
 import dev.troth.core.view.RoundPriority;
 import dev.troth.node.api.feed.RoundCursor;
 import dev.troth.node.api.feed.RoundFeed;
+import dev.troth.node.history.CertifiedBlock;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
+import dev.troth.proto.Caller;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
-import dev.troth.proto.RoundUpdate;
 import dev.troth.proto.RoundUpdateKind;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the round feed: the listing with which a new reader starts, cursors, and long polling. */
 final class RoundFeedReads {
+    /** Followed by a subject, it is signalled by a put of one of its resources. No topic's key starts so. */
+    private static final String SUBJECT_KEY_PREFIX = "subject:";
+
+    /** A poll for more products waits for any update, because its keys would delay the API executor. */
+    private static final int MAX_PRODUCT_KEY_COUNT = 16;
+
     /** Belongs to the API executor. */
     private static final class WaitState {
         WaitRegistry.@Nullable Waiter waiter;
@@ -34,9 +43,11 @@ final class RoundFeedReads {
         THROTTLE
     }
 
+    /** {@code eligibleSubject} is set if the poll has the filter {@code eligible}. */
     private record Poll(
             String tokenName,
             RoundFilter filter,
+            @Nullable String eligibleSubject,
             int limit,
             long deadlineNanos,
             WaitState waiting,
@@ -48,6 +59,7 @@ final class RoundFeedReads {
     private final ArchivedRoundUpdates archive;
     private final OpenRoundIndex openRounds;
     private final PageThrottle throttle;
+    private final EligibilityCache eligibilities;
     private final Executor executor;
     private final SerialExecutor apiExecutor;
 
@@ -64,12 +76,14 @@ final class RoundFeedReads {
             RoundFeed feed,
             ArchivedRoundUpdates archive,
             ApiMemory memory,
+            EligibilityCache eligibilities,
             SerialExecutor executor,
             SerialExecutor apiExecutor) {
         this.environment = environment;
         this.replica = replica;
         this.feed = feed;
         this.archive = archive;
+        this.eligibilities = eligibilities;
         this.executor = executor;
         openRounds = new OpenRoundIndex(replica, feed, executor);
         throttle = new PageThrottle(executor, memory::hasSpareResponseCapacity);
@@ -79,10 +93,11 @@ final class RoundFeedReads {
     }
 
     /** Takes a block's updates, on the API executor. */
-    void signalWaiters(long height, List<RoundUpdate> updates) {
-        signalledPosition = RoundCursor.getPosition(height, 0);
+    void signalWaiters(CertifiedBlock block) {
+        signalledPosition = RoundCursor.getPosition(block.height(), 0);
         if (!waiters.isEmpty()) {
-            updates.stream()
+            EligibilityCache.groupPuts(block).keySet().forEach(subject -> waiters.signal(SUBJECT_KEY_PREFIX + subject));
+            block.output().roundUpdates().stream()
                     .map(RoundFilter.Topic::of)
                     .distinct()
                     .flatMap(topic -> topic.listIncludingTopics().stream())
@@ -92,9 +107,28 @@ final class RoundFeedReads {
 
     CompletableFuture<ListRoundUpdatesResponse> listUpdates(
             String tokenName, ListRoundUpdatesRequest request, CompletionStage<?> callEnded) {
+        return listUpdates(tokenName, null, request, callEnded);
+    }
+
+    /** As the other overload, which ignores {@code eligible}. */
+    CompletableFuture<ListRoundUpdatesResponse> listUpdates(
+            Caller caller, ListRoundUpdatesRequest request, CompletionStage<?> callEnded) {
+        return listUpdates(
+                caller.getTokenName(),
+                request.getEligible() ? EligibilityCache.getSubject(caller) : null,
+                request,
+                callEnded);
+    }
+
+    private CompletableFuture<ListRoundUpdatesResponse> listUpdates(
+            String tokenName,
+            @Nullable String eligibleSubject,
+            ListRoundUpdatesRequest request,
+            CompletionStage<?> callEnded) {
         var poll = new Poll(
                 tokenName,
                 RoundFilter.parse(request),
+                eligibleSubject,
                 Parameters.getLimit(request.getLimit(), ApiLimits.DEFAULT_PAGE_SIZE),
                 environment.getMonotonicNanos()
                         + Parameters.getWait(request.getWaitMillis()).toNanos(),
@@ -105,10 +139,12 @@ final class RoundFeedReads {
                 apiExecutor.execute(() -> cancelPoll(poll));
             }
         });
-        continueWith(
-                poll,
-                replica.readCertified(request.getStale(), () -> true),
-                () -> readOrWait(poll, parseCursor(request), Admission.NONE));
+        continueWith(poll, replica.readCertified(request.getStale(), () -> true), () -> {
+            if (eligibleSubject != null) {
+                eligibilities.discardIfTooWide(eligibleSubject);
+            }
+            readOrWait(poll, parseCursor(request), Admission.NONE);
+        });
         return poll.result();
     }
 
@@ -133,6 +169,16 @@ final class RoundFeedReads {
 
     private void fillPage(Poll poll, RoundUpdatePage page, Admission admission) {
         long end = feed.getEnd();
+        String subject = poll.eligibleSubject();
+        if (subject != null) {
+            // It is read after the feed's end, so it has every resource that was put before an update of the page.
+            Eligibility eligibility = eligibilities.findEligibility(subject);
+            if (eligibility == null) {
+                continueWith(poll, eligibilities.loadEligibility(subject), () -> fillPage(poll, page, admission));
+                return;
+            }
+            page.setEligibility(eligibility);
+        }
         String listingCursor = page.getCursor().listingCursor();
         // The listing of a state that is older than the cursor could lack a round that opened before it.
         if (listingCursor != null && !page.isFull() && page.getCursor().position() <= end) {
@@ -167,7 +213,7 @@ final class RoundFeedReads {
             sendPage(poll, page, admission);
         } else if (page.isEmpty()) {
             RoundCursor cursor = page.getCursor();
-            apiExecutor.execute(() -> waitForUpdate(poll, cursor));
+            apiExecutor.execute(() -> waitForUpdate(poll, cursor, page.getEligibility()));
         } else {
             apiExecutor.execute(() -> {
                 if (pacer.tryAcquirePermit()) {
@@ -198,12 +244,14 @@ final class RoundFeedReads {
         });
     }
 
-    private void waitForUpdate(Poll poll, RoundCursor cursor) {
-        if (feed.hasUpdateFrom(cursor.position())) {
+    private void waitForUpdate(Poll poll, RoundCursor cursor, @Nullable Eligibility eligibility) {
+        String subject = poll.eligibleSubject();
+        if (feed.hasUpdateFrom(cursor.position())
+                || (subject != null && !Objects.equals(eligibilities.findEligibility(subject), eligibility))) {
             resumePoll(poll, cursor, Admission.NONE);
             return;
         }
-        registerPoll(poll, poll.filter().topic().getWaitKey(), () -> {
+        registerPoll(poll, listWaitKeys(poll, eligibility), () -> {
             // No update of the topic precedes the block that ends the wait, so the poll need not scan the others.
             RoundCursor next = cursor.listingCursor() == null && cursor.position() < signalledPosition
                     ? new RoundCursor(signalledPosition, null)
@@ -216,18 +264,34 @@ final class RoundFeedReads {
         });
     }
 
-    private void waitForPermit(Poll poll, RoundCursor cursor) {
-        String key = pacer.enqueuePoll(poll.filter().topic().getWaitKey(), poll.tokenName());
-        registerPoll(poll, key, () -> resumePoll(poll, cursor, Admission.PACER));
+    private static List<String> listWaitKeys(Poll poll, @Nullable Eligibility eligibility) {
+        RoundFilter.Topic topic = poll.filter().topic();
+        if (eligibility == null
+                || !topic.product().isEmpty()
+                || eligibility.zonesByProduct().keySet().size() > MAX_PRODUCT_KEY_COUNT) {
+            return List.of(topic.getWaitKey());
+        }
+        List<String> keys = new ArrayList<>(List.of(SUBJECT_KEY_PREFIX + poll.eligibleSubject()));
+        eligibility
+                .zonesByProduct()
+                .keySet()
+                .forEach(
+                        product -> keys.add(new RoundFilter.Topic(topic.homeId(), product, topic.kind()).getWaitKey()));
+        return keys;
     }
 
-    /** Runs {@code continuation} at the signal of {@code key} or at the poll's deadline, unless the call ends first. */
-    private void registerPoll(Poll poll, String key, Runnable continuation) {
+    private void waitForPermit(Poll poll, RoundCursor cursor) {
+        String key = pacer.enqueuePoll(poll.filter().topic().getWaitKey(), poll.tokenName());
+        registerPoll(poll, List.of(key), () -> resumePoll(poll, cursor, Admission.PACER));
+    }
+
+    /** Runs {@code continuation} at the signal of one of {@code keys} or at the poll's deadline, unless the call ends first. */
+    private void registerPoll(Poll poll, List<String> keys, Runnable continuation) {
         Runnable onEnd = () -> {
             poll.waiting().waiter = null;
             continuation.run();
         };
-        poll.waiting().waiter = waiters.register(List.of(key), poll.deadlineNanos(), onEnd, onEnd);
+        poll.waiting().waiter = waiters.register(keys, poll.deadlineNanos(), onEnd, onEnd);
         if (poll.waiting().isCancelled) {
             cancelPoll(poll);
         }

@@ -4,6 +4,7 @@ import dev.troth.node.api.feed.RoundCursor;
 import dev.troth.node.api.feed.RoundFeed;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.RoundUpdate;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one response of the round feed, and advances its cursor. Not thread-safe. */
 final class RoundUpdatePage {
@@ -20,6 +21,9 @@ final class RoundUpdatePage {
     private final int limit;
     private final RoundCursor start;
     private RoundCursor cursor;
+    /** Null without that filter. */
+    private @Nullable Eligibility eligibility;
+
     private long byteCount;
     private int work;
 
@@ -36,6 +40,16 @@ final class RoundUpdatePage {
 
     RoundCursor getCursor() {
         return cursor;
+    }
+
+    /** Applies to the updates that are added from now on. */
+    void setEligibility(Eligibility eligibility) {
+        this.eligibility = eligibility;
+    }
+
+    @Nullable
+    Eligibility getEligibility() {
+        return eligibility;
     }
 
     private int getMissingCount() {
@@ -94,7 +108,7 @@ final class RoundUpdatePage {
 
     private void offerUpdate(RoundUpdate update) {
         work++;
-        if (filter.matches(update)) {
+        if (filter.matches(update) && (eligibility == null || eligibility.includesRound(update.getTerms()))) {
             response.addUpdates(update);
             byteCount += update.getSerializedSize();
         }

@@ -47,6 +47,8 @@ import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListBlocksResponse;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.ListPledgesRequest;
+import dev.troth.proto.ListPledgesResponse;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListResourcesResponse;
 import dev.troth.proto.ListRoundUpdatesRequest;
@@ -202,12 +204,14 @@ public final class TrothService {
         }
         RoundFeed roundFeed =
                 new RoundFeed(replica.getStateReader(), replica.getHistory().getCertifiedHeight());
+        var eligibilities = new EligibilityCache(replica, smallViewExecutor);
         roundFeedReads = new RoundFeedReads(
                 environment,
                 replica,
                 roundFeed,
                 new ArchivedRoundUpdates(replica, bulkExecutor),
                 memory,
+                eligibilities,
                 smallViewExecutor,
                 executor);
         archiveReads = new ArchiveReads(replica, bulkExecutor);
@@ -219,6 +223,7 @@ public final class TrothService {
         replica.addListener(grants);
         replica.addListener(formerAgents);
         replica.addListener(block -> scopes.applyPuts(block.height(), AgentGrants.listPuts(block)));
+        replica.addListener(eligibilities);
         replica.addListener(roundFeed);
         replica.addListener(block -> {
             long certifiedAtMillis = environment.getWallMillis();
@@ -337,7 +342,7 @@ public final class TrothService {
             RecoveryFence.Read read = recoveryFence.beginRead(request.getAfter(), request.getStale());
             return roundFeedReads
                     .listUpdates(
-                            caller.getTokenName(),
+                            caller,
                             request.toBuilder().setAfter(read.getFeedCursor()).build(),
                             callEnded)
                     .thenApply(page -> page.toBuilder()
@@ -403,6 +408,14 @@ public final class TrothService {
 
     public CompletableFuture<Pledge> getPledge(Caller caller, GetPledgeRequest request) {
         return access.runRead(caller, Permission.READ, REQUEST_COST, () -> pledgeReads.getPledge(caller, request));
+    }
+
+    public CompletableFuture<ListPledgesResponse> listPledges(Caller caller, ListPledgesRequest request) {
+        return access.runRead(
+                caller,
+                Permission.READ,
+                RequestCosts.estimateListing(request.getLimit()),
+                () -> pledgeReads.listPledges(caller, request));
     }
 
     public CompletableFuture<GetPledgesResponse> getPledges(Caller caller, GetPledgesRequest request) {
@@ -602,7 +615,7 @@ public final class TrothService {
         BlockEvents events = block.output().events();
         List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
         roundReads.signalWaiters(roundEvents);
-        roundFeedReads.signalWaiters(block.height(), block.output().roundUpdates());
+        roundFeedReads.signalWaiters(block);
         outcomes.publish(block.height(), certifiedAtMillis, block.output().roundUpdates());
         List<ParticipationEvent> homeEvents = roundEvents.stream()
                 .filter(event ->

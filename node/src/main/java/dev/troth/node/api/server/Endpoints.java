@@ -23,6 +23,7 @@ import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListPledgesRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundsRequest;
@@ -111,6 +112,12 @@ final class Endpoints {
                     WithdrawPledgeRequest.getDefaultInstance(),
                     TrothService::withdrawPledge),
             create("GetPledge", GET, PLEDGE, GetPledgeRequest.getDefaultInstance(), TrothService::getPledge),
+            create(
+                    "ListPledges",
+                    GET,
+                    "/v1/pledges",
+                    ListPledgesRequest.getDefaultInstance(),
+                    TrothService::listPledges),
             create("SubmitPledges", POST, "/v1/pledges", PledgeBatch.getDefaultInstance(), TrothService::submitPledges),
             create(
                     "GetPledges",
