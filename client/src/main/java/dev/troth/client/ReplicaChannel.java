@@ -37,6 +37,10 @@ final class ReplicaChannel {
     /** gRPC tries a host's addresses in turn. With Netty's 30 s, one that drops packets would outlast the call. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
 
+    /** Reduces a status to {@code ready}. It is no field of the request, which release 0.5.0 would refuse. */
+    private static final Metadata.Key<String> READINESS_ONLY =
+            Metadata.Key.of("troth-readiness-only", Metadata.ASCII_STRING_MARSHALLER);
+
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -131,7 +135,8 @@ final class ReplicaChannel {
     /** Starts a call that does not count as outstanding work. */
     <Q, R> Call<Q, R> startProbe(
             MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
-        return new Call<>(createCall(method, guard.guardCall(this, options)), token, listener, unwatchedCalls).start();
+        return new Call<>(createCall(method, guard.guardCall(this, options)), token, listener, unwatchedCalls)
+                .start(/* isProbe= */ true);
     }
 
     /** Like {@link #startProbe}, without a token. */
@@ -270,11 +275,18 @@ final class ReplicaChannel {
             this.registry = registry;
         }
 
-        private synchronized Call<Q, R> start() {
+        private Call<Q, R> start() {
+            return start(/* isProbe= */ false);
+        }
+
+        private synchronized Call<Q, R> start(boolean isProbe) {
             registry.add(this);
             var headers = new Metadata();
             if (!token.isEmpty()) {
                 headers.put(AUTHORIZATION, "Bearer " + token);
+            }
+            if (isProbe) {
+                headers.put(READINESS_ONLY, "true");
             }
             delegate.start(new Adapter(), headers);
             requestMessages(PREFETCH_MESSAGE_COUNT);

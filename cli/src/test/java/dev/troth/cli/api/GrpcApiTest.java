@@ -339,6 +339,21 @@ class GrpcApiTest {
                 .build();
     }
 
+    @Test
+    void givesAProbeOnlyTheReadiness() throws Exception {
+        Metadata headers = new Metadata();
+        headers.put(Metadata.Key.of("troth-readiness-only", Metadata.ASCII_STRING_MARSHALLER), "true");
+        var probe = participant.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+
+        assertThat(participant.getStatus(GetStatusRequest.getDefaultInstance()).getPeersList())
+                .isNotEmpty();
+        assertThat(probe.getStatus(GetStatusRequest.getDefaultInstance()).toBuilder()
+                        .clearReady()
+                        .build()
+                        .getSerializedSize())
+                .isZero();
+    }
+
     private static TrothGrpc.TrothBlockingV2Stub createStub(Channel channel, String token) {
         Metadata headers = new Metadata();
         headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);

@@ -515,6 +515,15 @@ public final class TrothService {
         });
     }
 
+    /** Returns a status that has only {@code ready}, in a time that does not grow with the federation. */
+    public CompletableFuture<ReplicaStatus> getReadiness(Caller caller) {
+        return Futures.call(() -> {
+            access.requireConfirmedToken(caller);
+            return CompletableFuture.completedFuture(
+                    ReplicaStatus.newBuilder().setReady(replica.isServing()).build());
+        });
+    }
+
     public CompletableFuture<Federation> getFederation(Caller caller) {
         return access.runRead(
                 caller,

@@ -215,6 +215,14 @@ final class Endpoints {
                     TrothService::scrubArchive),
             create("ListBlocks", GET, "/v1/blocks", ListBlocksRequest.getDefaultInstance(), TrothService::listBlocks));
 
+    /** Answers GetStatus for a client's probe, which an idle agent sends six times a second. */
+    static final Endpoint<?> READINESS = create(
+            "GetStatus",
+            GET,
+            "/v1/status",
+            GetStatusRequest.getDefaultInstance(),
+            (service, caller, _) -> service.getReadiness(caller));
+
     static final Route EXPORT_ROUND = new Route("ExportRound", GET, "/v1/rounds/{round_id}/bundle");
 
     /** Takes no token. */

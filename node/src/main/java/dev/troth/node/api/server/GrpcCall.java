@@ -277,6 +277,10 @@ final class GrpcCall<R> implements ResponseStream<R> {
         });
     }
 
+    boolean hasRequestHeader(String name) {
+        return request.headers().contains(name);
+    }
+
     private void addHeaders() {
         if (!headersSent) {
             headersSent = true;

@@ -92,12 +92,20 @@ final class GrpcRoutes {
                 endpoint.route().rpc().getName(),
                 endpoint.getAuthenticator(service),
                 GrpcRoutes::encodeMessage,
-                (GrpcCall<Message> call, Caller caller) -> call.readSingleBytes(bytes -> call.reply(endpoint.call(
-                        service,
-                        metrics,
-                        caller,
-                        call.getResponses(),
-                        () -> GrpcPayloads.parseRequest(parser, bytes)))));
+                (GrpcCall<Message> call, Caller caller) ->
+                        call.readSingleBytes(bytes -> call.reply(selectEndpoint(endpoint, call)
+                                .call(
+                                        service,
+                                        metrics,
+                                        caller,
+                                        call.getResponses(),
+                                        () -> GrpcPayloads.parseRequest(parser, bytes)))));
+    }
+
+    private static Endpoint<?> selectEndpoint(Endpoint<?> endpoint, GrpcCall<?> call) {
+        boolean isProbe =
+                endpoint.route().equals(Endpoints.READINESS.route()) && call.hasRequestHeader("troth-readiness-only");
+        return isProbe ? Endpoints.READINESS : endpoint;
     }
 
     private void addStreams() {
