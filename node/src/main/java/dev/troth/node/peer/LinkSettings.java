@@ -1,7 +1,7 @@
 package dev.troth.node.peer;
 
 /** The settings that depend on the federation's size, because the number of streams grows with its square. */
-record LinkSettings(int organizationCount) {
+record LinkSettings(int organizationCount, boolean isHostCrowded) {
     /** How often a receiver renews a subscription. */
     static final long RENEWAL_INTERVAL_MILLIS = 2_000;
 
@@ -24,6 +24,9 @@ record LinkSettings(int organizationCount) {
 
     /** Returns how long a sender delays a batch that is not urgent: 10 ms for 4 organizations, and 500 ms for 60. */
     long getBatchingIntervalMillis() {
+        if (isHostCrowded && organizationCount >= MIN_DEFERRING_ORGANIZATION_COUNT) {
+            return MAX_BACKGROUND_DELAY_MILLIS;
+        }
         return Math.clamp(10 + (organizationCount - 4) * 490L / 56, 10, MAX_BACKGROUND_DELAY_MILLIS);
     }
 

@@ -126,6 +126,6 @@ final class PeerContext {
     }
 
     LinkSettings getSettings() {
-        return new LinkSettings(getFederation().getOrganizationsCount());
+        return new LinkSettings(getFederation().getOrganizationsCount(), environment.isHostCrowded());
     }
 }

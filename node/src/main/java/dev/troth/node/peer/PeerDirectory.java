@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The key sets that peers have proved ahead of their streams. They only choose the addresses to connect to; slices are
- * verified with the keys that the stream itself delivers. Runs on the sending executor, except for {@link #selectLatest}
- * and {@link #listTargets}.
+ * verified with the keys that the stream itself delivers. Runs on the sending executor, except for {@link #selectLatest},
+ * {@link #getLatestEpoch} and {@link #listTargets}.
  */
 final class PeerDirectory {
     /** Far above a certificate of five members. It keeps padded ones out of the group's reports. */
@@ -48,6 +48,12 @@ final class PeerDirectory {
         return proved != null && proved.getEpoch() > known.getEpoch()
                 ? proved
                 : MemberAddresses.correctAddresses(peerId, known, federationFile);
+    }
+
+    /** Returns the epoch of {@link #selectLatest}'s result, without its search of the federation file. */
+    long getLatestEpoch(String peerId, KeySet known) {
+        return Math.max(
+                known.getEpoch(), keySetsByPeer.getOrDefault(peerId, known).getEpoch());
     }
 
     void setContacts(List<PeerContact> contacts) {

@@ -107,8 +107,8 @@ final class ReceivedStream {
     }
 
     private void updateMembers() {
-        KeySet keySet = context.getDirectory().selectLatest(sender, cursor.getKeySet());
-        if (keySet.getEpoch() != routedKeyEpoch) {
+        if (context.getDirectory().getLatestEpoch(sender, cursor.getKeySet()) != routedKeyEpoch) {
+            KeySet keySet = context.getDirectory().selectLatest(sender, cursor.getKeySet());
             routedKeyEpoch = keySet.getEpoch();
             routes.setMembers(context.getDirectory().listTargets(sender, keySet));
         }

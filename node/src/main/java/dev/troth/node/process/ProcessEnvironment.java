@@ -65,6 +65,12 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /**
+     * Lets 210 replicas share 32 cores with fewer blocks and slices. It is off by default, because it adds up to 240 ms to an
+     * acknowledgement. crowded-host.options sets it, and journal/steady-load.md has the measurements.
+     */
+    private static final boolean IS_HOST_CROWDED = Boolean.getBoolean("troth.crowded");
+
     private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
 
     private final Path dataDirectory;
@@ -121,6 +127,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    @Override
+    public boolean isHostCrowded() {
+        return IS_HOST_CROWDED;
     }
 
     @Override

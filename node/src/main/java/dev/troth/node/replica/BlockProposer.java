@@ -139,12 +139,18 @@ final class BlockProposer {
         long nextHandoverNanos;
         boolean receiving;
 
-        Leadership(long term, long inheritedHeight, BlockPacer pacer, BlockTimeGate timeGate, long nowNanos) {
+        Leadership(
+                long term,
+                long inheritedHeight,
+                BlockPacer pacer,
+                BlockRateLimiter rateLimiter,
+                BlockTimeGate timeGate,
+                long nowNanos) {
             this.timeGate = timeGate;
             this.term = term;
             this.inheritedHeight = inheritedHeight;
             this.pacer = pacer;
-            this.rateLimiter = new BlockRateLimiter(nowNanos);
+            this.rateLimiter = rateLimiter;
             this.checkpointPacer = new CheckpointPacer(nowNanos);
             this.proposedHeight = inheritedHeight;
             this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
@@ -230,6 +236,7 @@ final class BlockProposer {
                 term,
                 committedHeight,
                 new BlockPacer(config.minBlockInterval(), nowNanos),
+                new BlockRateLimiter(nowNanos, environment.isHostCrowded()),
                 new BlockTimeGate(log, clock),
                 nowNanos);
         proposeWhenDue();
@@ -408,16 +415,13 @@ final class BlockProposer {
 
     private long getInputDelayNanos(Leadership current, InputPriority priority, long nowNanos) {
         long delayNanos = current.pacer.getDelayNanos(nowNanos, priority);
-        if (priority == InputPriority.OUTCOME) {
-            return delayNanos;
-        }
         if (priority == InputPriority.DEFERRABLE) {
             if (current.deferralEndNanos == null) {
                 current.deferralEndNanos = nowNanos + peers.getMaxDeferral().toNanos();
             }
             delayNanos = Math.max(delayNanos, current.deferralEndNanos - nowNanos);
         }
-        return Math.max(delayNanos, current.rateLimiter.getDelayNanos(nowNanos));
+        return Math.max(delayNanos, current.rateLimiter.getDelayNanos(nowNanos, priority));
     }
 
     /** A backlog can change rows faster than they are stored, and the next checkpoint would then stall every round. */

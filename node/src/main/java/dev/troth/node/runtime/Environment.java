@@ -30,6 +30,11 @@ public interface Environment {
         return JvmHeap.getEffectiveBytes();
     }
 
+    /** Returns whether so many replicas share this host that CPU time matters more than the latency of ordinary inputs. */
+    default boolean isHostCrowded() {
+        return false;
+    }
+
     /** Creates an executor. A task that throws halts the replica. */
     SerialExecutor createExecutor(String name);
 

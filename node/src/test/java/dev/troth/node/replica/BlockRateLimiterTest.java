@@ -12,13 +12,14 @@ import org.junit.jupiter.api.Test;
 
 class BlockRateLimiterTest {
     private long nowNanos = -5_000_000_000L;
-    private final BlockRateLimiter limiter = new BlockRateLimiter(nowNanos);
+    private BlockRateLimiter limiter = new BlockRateLimiter(nowNanos, /* isHostCrowded= */ false);
 
     @Test
     void limitsTheRateAfterABurst() {
         for (int index = 0; index < 3 * MAX_BURST_COUNT; index++) {
-            assertThat(limiter.getDelayNanos(nowNanos)).isEqualTo(index < MAX_BURST_COUNT ? 0 : INTERVAL.toNanos());
-            nowNanos += limiter.getDelayNanos(nowNanos);
+            assertThat(limiter.getDelayNanos(nowNanos, InputPriority.IMMEDIATE))
+                    .isEqualTo(index < MAX_BURST_COUNT ? 0 : INTERVAL.toNanos());
+            nowNanos += limiter.getDelayNanos(nowNanos, InputPriority.IMMEDIATE);
             proposeBlocks(1, MIN_SENDER_COUNT, /* full= */ false);
         }
     }
@@ -27,21 +28,38 @@ class BlockRateLimiterTest {
     void blocksThatDidNotWaitDelayTheNextByOneInterval() {
         proposeBlocks(100, MIN_SENDER_COUNT, /* full= */ false);
 
-        assertThat(limiter.getDelayNanos(nowNanos)).isEqualTo(INTERVAL.toNanos());
+        assertThat(limiter.getDelayNanos(nowNanos, InputPriority.IMMEDIATE)).isEqualTo(INTERVAL.toNanos());
+    }
+
+    @Test
+    void doesNotDelayAnOutcome() {
+        proposeBlocks(100, MIN_SENDER_COUNT, /* full= */ false);
+
+        assertThat(limiter.getDelayNanos(nowNanos, InputPriority.OUTCOME)).isZero();
+    }
+
+    @Test
+    void aCrowdedHostDelaysOnlyTheInputsThatCloseNoRound() {
+        limiter = new BlockRateLimiter(nowNanos, /* isHostCrowded= */ true);
+        proposeBlocks(1, MIN_SENDER_COUNT, /* full= */ false);
+
+        assertThat(limiter.getDelayNanos(nowNanos, InputPriority.NORMAL))
+                .isEqualTo(BlockRateLimiter.CROWDED_HOST_INTERVAL.toNanos());
+        assertThat(limiter.getDelayNanos(nowNanos, InputPriority.CLOSING)).isZero();
     }
 
     @Test
     void doesNotDelayABacklog() {
         proposeBlocks(100, MIN_SENDER_COUNT, /* full= */ true);
 
-        assertThat(limiter.getDelayNanos(nowNanos)).isZero();
+        assertThat(limiter.getDelayNanos(nowNanos, InputPriority.IMMEDIATE)).isZero();
     }
 
     @Test
     void doesNotLimitANarrowFederation() {
         proposeBlocks(100, MIN_SENDER_COUNT - 1, /* full= */ false);
 
-        assertThat(limiter.getDelayNanos(nowNanos)).isZero();
+        assertThat(limiter.getDelayNanos(nowNanos, InputPriority.IMMEDIATE)).isZero();
     }
 
     private void proposeBlocks(int blockCount, int senderCount, boolean full) {
