@@ -43,6 +43,7 @@ def parse_options():
     parser.add_argument("--lead", type=float, default=0, help="seconds from the deadline to the window's start")
     parser.add_argument("--window", type=float, default=0, help="seconds; default: until all run, then a stand-down")
     parser.add_argument("--freeze-file", type=Path, help="exists while the fleet bids; see BlockTimeAgent")
+    parser.add_argument("--upgrade", action="store_true", help="the cluster starts at 0.5.0, which has no listings")
     return parser.parse_args()
 
 
@@ -174,7 +175,8 @@ def run_scenario(options, work_directory):
         "id"
     ]
 
-    wait_until(lambda: round_id in str(agent.list_round_updates({"eligible": True})), "the round is eligible")
+    if not options.upgrade:
+        wait_until(lambda: round_id in str(agent.list_round_updates({"eligible": True})), "the round is eligible")
     killer.arm("bid")
     start_time = time.time()
     bids = [
@@ -184,8 +186,9 @@ def run_scenario(options, work_directory):
     pledges = require_results(agent.submit_pledges(bids))
     print(f"bid in {time.time() - start_time:.2f} s", flush=True)
     require({pledge["status"] for pledge in pledges} == {"ACCEPTED"}, "a pledge is not accepted")
-    listed_ids = [pledge["id"] for pledge in agent.list_pledges(undecided=True)]
-    require(sorted(listed_ids) == sorted(pledge["id"] for pledge in pledges), "the listing differs from the bids")
+    if not options.upgrade:
+        listed_ids = [pledge["id"] for pledge in agent.list_pledges(undecided=True)]
+        require(sorted(listed_ids) == sorted(pledge["id"] for pledge in pledges), "the listing differs from the bids")
     killer.arm("verify", "acknowledge")
     if options.freeze_file:
         options.freeze_file.unlink()

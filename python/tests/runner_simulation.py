@@ -33,6 +33,7 @@ class Simulation(Device):
     """Is the runner's host, client and device."""
 
     def __init__(self, lines, fault="", fault_index=-1):
+        self.resource_filter = "" if "fleet" in lines else RESOURCE_ID
         self.fault, self.fault_index = fault, fault_index
         self.instance, self.commands = "", defaultdict(list)
         for first, *arguments in (line.split() for line in lines):
@@ -59,8 +60,8 @@ class Simulation(Device):
                     self.advance_second()
                     continue
                 self.disruption_second = self.second
-                self.schedule = EffectSchedule(self, RESOURCE_ID, self.instance, self)
-                reader = EffectReader(self, self, self.schedule, RESOURCE_ID, self.instance, self)
+                self.schedule = EffectSchedule(self, self.resource_filter, self.instance, self)
+                reader = EffectReader(self, self, self.schedule, self.resource_filter, self.instance, self)
                 while True:
                     reader.run_step()
             except ProcessExit:

@@ -3,12 +3,13 @@
 import logging
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
+from itertools import islice
 from typing import TypeVar
 
 from ._batch_size import BatchSize
 from ._runner_host import RunnerHost
 from ._schedule import CONDITION_LOST_REASON, NO_END_MILLIS, EffectSchedule
-from ._schedule_state import Entry, Phase, parse_millis
+from ._schedule_state import PHASES_WITHOUT_TIMER, Entry, Phase, parse_millis
 from .client import Client
 from .device import Device
 from .errors import ApiError, VerificationError
@@ -99,7 +100,7 @@ class EffectRequests:
             entries.sort(key=lambda due: (due.has_ended, due.next_request_millis, due.start_millis, due.is_verified))
             task = _get_task(entries[0])
             batch_size = self._history_batch_size if task is _Task.SETTLE else self._live_batch_size
-            batch = [entry for entry in entries if _get_task(entry) is task][: batch_size.value]
+            batch = list(islice((entry for entry in entries if _get_task(entry) is task), batch_size.value))
             self._run_task(task, batch)
             batch_size.record_batch(len(batch), self._request_millis)
             if task in (_Task.VERIFY, _Task.RENEW):
@@ -112,8 +113,7 @@ class EffectRequests:
         monotonic_millis, wall_millis = self._host.get_monotonic_millis(), self._host.get_wall_millis()
         delays = []
         for entry in self._schedule.list_entries():
-            delay_millis = max(0, entry.next_request_millis - monotonic_millis)
-            if not entry.is_live:
+            if entry.phase in PHASES_WITHOUT_TIMER:
                 if not cursor or (entry.has_ended and has_more):  # A decline needs a cursor.
                     continue
                 remaining_millis = self._next_history_millis - monotonic_millis if entry.has_ended else 0
@@ -127,7 +127,7 @@ class EffectRequests:
                 remaining_millis = entry.start_millis - _CLAIM_LEAD_MILLIS - wall_millis
             else:
                 continue
-            delays.append((entry, max(delay_millis, remaining_millis)))
+            delays.append((entry, max(0, entry.next_request_millis - monotonic_millis, remaining_millis)))
         return delays
 
     def _run_task(self, task: _Task, entries: list[Entry]) -> None:

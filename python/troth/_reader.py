@@ -14,6 +14,8 @@ from .models import Effect, EffectNotice, EffectWarning
 
 # A fleet reads the largest pages, because each page causes a write of the whole schedule.
 _FLEET_PAGE_SIZE = 10_000
+# A notice can follow many pages of effects, so a fleet reads on for this long before it sends their requests.
+_MAX_FLEET_READ_MILLIS = 5_000
 
 logger = logging.getLogger(__name__)
 
@@ -45,14 +47,17 @@ class EffectReader:
         self._has_more = False  # The last page did not reach the feed's end.
 
     def run_step(self) -> None:
-        """Handles the entries that are due, and reads one page."""
+        """Handles the entries that are due, and reads one page, or several for a fleet."""
         try:
             if not self._is_resumed:
                 self._resume_effects()
             self._requests.send_due_requests(self._feed.cursor, self._has_more)
             if self._has_page and self._schedule.needs_earlier_warnings():
                 self._read_earlier_page()
+            deadline_millis = self._host.get_monotonic_millis() + (0 if self._resource_id else _MAX_FLEET_READ_MILLIS)
             self._read_page()
+            while self._has_more and self._is_resumed and self._host.get_monotonic_millis() < deadline_millis:
+                self._read_page()
         except Exception as error:  # noqa: BLE001 (run raises it)
             self._has_page = False
             if is_retryable(error):

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import TypeVar, cast
 
 from ._runner_host import RunnerHost
-from ._schedule_state import Entry, Phase, ScheduleState, parse_millis, parse_recovery_count
+from ._schedule_state import PHASES_WITHOUT_TIMER, Entry, Phase, ScheduleState, parse_millis, parse_recovery_count
 from .device import Device
 from .models import Effect, EffectNotice, EffectPage, EffectWarning
 
@@ -77,7 +77,7 @@ class EffectSchedule:
                 self._is_resumed = self.invoke_callback(self._device.on_resume, live_ids)
             warned_count = len(self._state.warned_ids)
             has_new_decline = False
-            for entry in self._list_live_entries():
+            for entry in self._list_live_entries() if is_unreachable else self._list_startable_entries():
                 if is_unreachable and not entry.is_warned:
                     entry.is_warned = True
                     self._state.warned_ids.add(entry.id)
@@ -94,13 +94,24 @@ class EffectSchedule:
 
     def _compute_delay_millis(self, monotonic_millis: int) -> int:
         now_millis = self._host.get_wall_millis()
-        due_millis = now_millis + _TIMER_INTERVAL_MILLIS
-        for entry in self._list_live_entries():
-            if entry.start_millis > now_millis:
-                due_millis = min(due_millis, entry.start_millis, entry.end_millis)
-            else:
-                due_millis = min(due_millis, 0 if self._is_start_due(entry, monotonic_millis) else entry.end_millis)
-        return max(1, due_millis - now_millis)
+        if any(self._is_start_due(entry, monotonic_millis) for entry in self._list_startable_entries()):
+            return 1
+        max_due_millis = now_millis + _TIMER_INTERVAL_MILLIS
+        due_times = [
+            entry.start_millis if now_millis < entry.start_millis < entry.end_millis else entry.end_millis
+            for entry in self._state.entries.values()
+            if (now_millis < entry.start_millis < max_due_millis or entry.end_millis < max_due_millis) and entry.is_live
+        ]
+        return max(1, min([max_due_millis, *due_times]) - now_millis)
+
+    def _list_startable_entries(self) -> list[Entry]:
+        """Selects the candidates of `_is_start_due` without a call for each entry, because a fleet has many."""
+        now_millis, scheduled = self._host.get_wall_millis(), Phase.SCHEDULED
+        return [
+            entry
+            for entry in self._state.entries.values()
+            if entry.phase is scheduled and not entry.is_started and entry.start_millis <= now_millis
+        ]
 
     def find_final_failure(self) -> Exception | None:
         """Returns the failure that ends the run, once no timer remains, and no decline that can be sent."""
@@ -135,8 +146,8 @@ class EffectSchedule:
 
     def _run_stops(self) -> None:
         now_millis = self._host.get_wall_millis()
-        for entry in self._list_live_entries():
-            if entry.end_millis <= now_millis:
+        for entry in [entry for entry in self._state.entries.values() if entry.end_millis <= now_millis]:
+            if entry.is_live:
                 self._end_entry(entry)
         for effect_id in sorted(self._state.stop_ids):
             if self.invoke_callback(self._device.on_stop, effect_id):
@@ -166,7 +177,7 @@ class EffectSchedule:
         return cast(EffectWarning, warning)
 
     def _list_live_entries(self) -> list[Entry]:
-        return [entry for entry in self._state.entries.values() if entry.is_live]
+        return [entry for entry in self._state.entries.values() if entry.phase not in PHASES_WITHOUT_TIMER]
 
     def list_entries(self) -> list[Entry]:
         with self.lock:

@@ -6,7 +6,7 @@ import re
 from dataclasses import dataclass, field
 from datetime import datetime
 from enum import Enum, auto
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from urllib.parse import quote_plus, unquote_plus
 
 from .models import Effect, EffectWarning
@@ -28,10 +28,10 @@ class Phase(Enum):
 
 
 _ENDED_PHASES = (Phase.ENDED, Phase.MISSED)
-_PHASES_WITHOUT_TIMER = (*_ENDED_PHASES, Phase.DECLINING)
+PHASES_WITHOUT_TIMER = (*_ENDED_PHASES, Phase.DECLINING)
 
 
-@dataclass
+@dataclass(slots=True)
 class Entry:
     effect: Effect
     phase: Phase
@@ -47,6 +47,9 @@ class Entry:
     next_request_millis: int = 0
     renewal_millis: int = 0  # When a claim's acknowledgement is to be renewed, or 0 in a single runner.
     confirmation_millis: int = 0  # The wall time of a single runner's final acknowledgement, or 0 if none is due.
+    id: str = field(init=False)
+    start_millis: int = field(init=False)
+    effect_json: str = ""  # Filled by the first write.
 
     def __post_init__(self) -> None:
         self.id = self.effect["id"]
@@ -55,15 +58,11 @@ class Entry:
     @property
     def is_live(self) -> bool:
         """Whether the entry has a timer."""
-        return self.phase not in _PHASES_WITHOUT_TIMER
+        return self.phase not in PHASES_WITHOUT_TIMER
 
     @property
     def has_ended(self) -> bool:
         return self.phase in _ENDED_PHASES
-
-    @cached_property
-    def effect_json(self) -> str:
-        return json.dumps(self.effect)
 
 
 @dataclass
@@ -87,8 +86,12 @@ class ScheduleState:
     def format_text(self) -> str:
         lines = [self.cursor]
         for entry in self.entries.values():
-            fields = f"instance={self.instance} reason={entry.reason and quote_plus(entry.reason)}"
-            lines.append(f"effect {entry.phase.name} {entry.end_millis} {fields} {entry.effect_json}")
+            entry.effect_json = entry.effect_json or json.dumps(entry.effect)
+            # `_name_` is the documented attribute behind `name`, and five times as fast.
+            lines.append(
+                f"effect {entry.phase._name_} {entry.end_millis} instance={self.instance}"
+                f" reason={entry.reason and quote_plus(entry.reason)} {entry.effect_json}"
+            )
         if self.recovery_millis:
             lines.append(f"recovered {self.recovery_millis}")
         lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]

@@ -2,7 +2,8 @@
 
 The cluster's first organization is the home, and its last owns the fleet. Each interface has its own agent, resources and
 round, and the interfaces run one after another. A run fails unless every item succeeds. Raw HTTP and gRPC send four
-batches of 1,000 at a time, and verify no receipt.
+batches of 1,000 at a time, and verify no receipt. A cell has the elapsed seconds, and then the CPU seconds of all replicas
+and of the client.
 """
 
 import argparse
@@ -58,6 +59,7 @@ class Cluster:
         self.federation_file = manifest["federation_file"]
         self.federation = Federation.load(self.federation_file)
         home, owner = manifest["organizations"][0], manifest["organizations"][-1]
+        self.process_ids = [replica["pid"] for each in manifest["organizations"] for replica in each["replicas"]]
         self.home_id, self.owner_id = home["id"], owner["id"]
         self.operator = Client(self.federation, home["id"], home["admin_token"])
         self.admin = Client(self.federation, owner["id"], owner["admin_token"])
@@ -179,6 +181,11 @@ def call_java(driver: subprocess.Popen[str], interface: str, operation: str, fle
     return int(driver.stdout.readline())
 
 
+def read_cpu_seconds(process_ids: list[int]) -> float:
+    rows = [Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split() for process_id in process_ids]
+    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
 def measure_size(
     cluster: Cluster, driver: subprocess.Popen[str], pledge_count: int, options: argparse.Namespace
 ) -> None:
@@ -186,10 +193,13 @@ def measure_size(
     # The runners have fleets of their own, because they acknowledge too.
     fleets = {(interface, False): cluster.create_fleet(pledge_count) for interface in interfaces}
     fleets |= {(name, True): cluster.create_fleet(pledge_count) for name in ("python", "java") if name in interfaces}
-    seconds: dict[str, dict[str, float]] = {}
+    cells: dict[str, dict[str, str]] = {}
 
-    def run_operation(interface: str, operation: str, fleet: Fleet) -> float:
-        start_time = time.monotonic()
+    def read_times() -> list[float]:
+        return [time.monotonic(), read_cpu_seconds(cluster.process_ids), read_cpu_seconds([os.getpid(), driver.pid])]
+
+    def run_operation(interface: str, operation: str, fleet: Fleet) -> str:
+        start_times = read_times()
         if interface in ("grpc", "java"):
             count = call_java(driver, interface, operation, fleet)
         else:
@@ -197,24 +207,29 @@ def measure_size(
         expected_count = 1 if operation == "eligible" else pledge_count
         if count != expected_count:
             raise SystemExit(f"{operation} through {interface}: {count} items succeeded, expected {expected_count}")
-        return time.monotonic() - start_time
+        elapsed, replica_cpu, client_cpu = (end - start for start, end in zip(start_times, read_times()))
+        return f"{elapsed:.2f} ({replica_cpu:.1f} + {client_cpu:.1f})"
 
     deadline = time.time() + 20 + len(fleets) * pledge_count / options.min_rate
     for (interface, has_runner), fleet in fleets.items():
         cluster.open_round(fleet, deadline)
         for operation in ("eligible", "submit"):
-            elapsed = run_operation("java" if has_runner else interface, operation, fleet)
+            cell = run_operation("java" if has_runner else interface, operation, fleet)
             if not has_runner:
-                seconds.setdefault(operation, {})[interface] = elapsed
+                cells.setdefault(operation, {})[interface] = cell
     for fleet in fleets.values():
         cluster.admin.await_outcome(fleet.round_id, deadline + 60 - time.time())
     for operation in DECIDED_OPERATIONS:
         for (interface, has_runner), fleet in fleets.items():
             if has_runner == (operation == "run"):
-                seconds.setdefault(operation, {})[interface] = run_operation(interface, operation, fleet)
-    for operation, row in seconds.items():
-        cells = [f"{row[interface]:.2f}" if interface in row else "" for interface in interfaces]
-        print("|", " | ".join([f"{pledge_count:,}", operation, *cells]), "|", flush=True)
+                cells.setdefault(operation, {})[interface] = run_operation(interface, operation, fleet)
+    for operation, row in cells.items():
+        print(
+            "|",
+            " | ".join([f"{pledge_count:,}", operation, *(row.get(name, "") for name in interfaces)]),
+            "|",
+            flush=True,
+        )
 
 
 def main() -> None:

@@ -29,6 +29,8 @@ final class EffectReader {
     private static final System.Logger LOGGER = System.getLogger(EffectRunner.class.getName());
     /** A fleet reads the largest pages, because each page causes a write of the whole schedule. */
     private static final int FLEET_PAGE_SIZE = 10_000;
+    /** A notice can follow many pages of effects, so a fleet reads on for this long before it sends their requests. */
+    private static final long MAX_FLEET_READ_MILLIS = 5_000;
 
     /** The blocking forms of a {@link TrothClient}'s methods. */
     record Api(
@@ -78,7 +80,7 @@ final class EffectReader {
         return new EffectFeed(api.listEffects(), resourceId, cursor, resourceId.isEmpty() ? FLEET_PAGE_SIZE : 0);
     }
 
-    /** Handles the entries that are due, and reads one page. */
+    /** Handles the entries that are due, and reads one page, or several for a fleet. */
     void runStep() {
         try {
             if (!isResumed) {
@@ -88,7 +90,10 @@ final class EffectReader {
             if (hasPage && schedule.needsEarlierWarnings()) {
                 readEarlierPage();
             }
-            readPage();
+            long deadlineMillis = host.getMonotonicMillis() + (resourceId.isEmpty() ? MAX_FLEET_READ_MILLIS : 0);
+            do {
+                readPage();
+            } while (hasMore && isResumed && host.getMonotonicMillis() < deadlineMillis);
         } catch (RuntimeException e) {
             schedule.requireOpen();
             hasPage = false;

@@ -69,6 +69,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
 
     private final String fault;
     private final int faultIndex;
+    private final String resourceFilter;
     private final Map<Integer, List<String>> commands = new HashMap<>();
     private final SimulatedEffectLog log = new SimulatedEffectLog();
     private final Set<String> flags = new HashSet<>();
@@ -94,6 +95,7 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
         super(Path.of("unused"));
         this.fault = fault;
         this.faultIndex = faultIndex;
+        resourceFilter = lines.contains("fleet") ? "" : RESOURCE_ID;
         for (String line : lines) {
             String[] parts = line.split(" ", 2);
             if (parts[0].equals("instance")) {
@@ -115,8 +117,8 @@ final class RunnerSimulation extends RunnerHost implements EffectRunner.Device {
                     continue;
                 }
                 disruptionSecond = second;
-                schedule = new EffectSchedule(this, RESOURCE_ID, instance, this);
-                var reader = new EffectReader(api, this, schedule, RESOURCE_ID, instance, this);
+                schedule = new EffectSchedule(this, resourceFilter, instance, this);
+                var reader = new EffectReader(api, this, schedule, resourceFilter, instance, this);
                 while (true) {
                     reader.runStep();
                 }

@@ -52,7 +52,7 @@ final class EffectReads {
 
     private static final long WAIT_KEY_COST = 256;
     /** Each active effect costs a lookup on the fold thread, which may read the disk. */
-    private static final int MAX_ACTIVE_PAGE_SIZE = 100;
+    private static final int MAX_LOOKUPS_PER_READ = 100;
 
     /** In reads of the store, about 30 µs each. A page that needs more continues on the history executor. */
     private static final int MAX_POLL_READ_COUNT = 16;
@@ -187,24 +187,35 @@ final class EffectReads {
 
     private CompletableFuture<ListEffectsResponse> readActive(Poll poll, FeedCursor cursor, FeedView view) {
         long nowMillis = new OrganizationTime(replica).getMillis();
-        FeedPage page = FeedPage.createForUnendedEffects(
-                Math.min(poll.limit(), MAX_ACTIVE_PAGE_SIZE), nowMillis, poll.includesLost());
+        // An outage stops reading at its limit of pledges, so it takes small pages.
+        int limit = poll.includesLost() ? Math.min(poll.limit(), MAX_LOOKUPS_PER_READ) : poll.limit();
+        FeedPage page = FeedPage.createForUnendedEffects(limit, nowMillis, poll.includesLost());
         return readPage(page, poll, cursor, view)
                 .thenCompose(next -> finishPage(page, next))
-                .thenCompose(unended -> replica.read(true, queries -> {
-                    ListEffectsResponse.Builder active = unended.toBuilder().clearEffects();
-                    for (Effect effect : unended.getEffectsList()) {
+                .thenCompose(unended -> addActiveEffects(
+                        unended.toBuilder().clearEffects(), unended.getEffectsList(), poll, nowMillis));
+    }
+
+    /** Adds those of {@code unended} that are active, in several reads, between which the fold executes blocks. */
+    private CompletableFuture<ListEffectsResponse> addActiveEffects(
+            ListEffectsResponse.Builder page, List<Effect> unended, Poll poll, long nowMillis) {
+        int count = Math.min(unended.size(), MAX_LOOKUPS_PER_READ);
+        return replica.read(true, queries -> {
+                    for (Effect effect : unended.subList(0, count)) {
                         PledgeView pledge =
                                 Objects.requireNonNull(queries.getPledge(Identifiers.getName(effect.getId())));
                         // A stand-down at or before the start leaves nothing to deliver.
                         long firstMillis =
                                 Math.max(nowMillis, effect.getWindow().getStartMillis());
                         if (poll.includesLost() ? pledge.hasCommitment(nowMillis) : pledge.isInForce(firstMillis)) {
-                            active.addEffects(effect.toBuilder().setStandDownAtMillis(pledge.getStandDownAtMillis()));
+                            page.addEffects(effect.toBuilder().setStandDownAtMillis(pledge.getStandDownAtMillis()));
                         }
                     }
-                    return active.build();
-                }));
+                    return page;
+                })
+                .thenCompose(_ -> count == unended.size()
+                        ? CompletableFuture.completedFuture(page.build())
+                        : addActiveEffects(page, unended.subList(count, unended.size()), poll, nowMillis));
     }
 
     private CompletableFuture<ListEffectsResponse> readOrWait(Poll poll, FeedCursor cursor, FeedView view) {

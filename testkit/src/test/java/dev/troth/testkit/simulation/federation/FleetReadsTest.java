@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.proto.Caller;
 import dev.troth.proto.DeleteResourceRequest;
+import dev.troth.proto.Effect;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListEffectsResponse;
 import dev.troth.proto.ListPledgesRequest;
 import dev.troth.proto.ListPledgesResponse;
 import dev.troth.proto.ListRoundUpdatesRequest;
@@ -13,6 +17,7 @@ import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
@@ -110,6 +115,30 @@ class FleetReadsTest extends AgentScenario {
         simulation.runFor(Duration.ofSeconds(15));
 
         assertThat(listPledges(FIRST, request)).isEqualTo(names);
+    }
+
+    @Test
+    void listsManyActiveEffectsInOnePage() {
+        putFleetResource("a", "shed", "", 0, FIRST);
+        List<String> names = submitBatch(open("large", "shed", Duration.ofSeconds(5)), "a", 250);
+        simulation.runFor(Duration.ofSeconds(10));
+        var decline = RespondToEffectRequest.newBuilder()
+                .setEffectId("org-2:" + names.get(200))
+                .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED)
+                .build();
+        call(getReplica(0), service -> service.respondToEffect(FIRST, decline));
+
+        ListEffectsResponse page = call(
+                getReplica(1),
+                service -> service.listEffects(
+                        FIRST, ListEffectsRequest.newBuilder().setActive(true).build()));
+
+        assertThat(page.getHasMore()).isFalse();
+        assertThat(page.getEffectsList())
+                .extracting(Effect::getId)
+                .hasSize(249)
+                .doesNotHaveDuplicates()
+                .doesNotContain(decline.getEffectId());
     }
 
     @Test
