@@ -16,6 +16,7 @@
 [refresh-without-the-distant-owner](refresh-without-the-distant-owner.md), [slow-home-restarts-grace](slow-home-restarts-grace.md),
 [small-sibling-aborts-a-round](small-sibling-aborts-a-round.md), [stand-down](stand-down.md), [standby](standby.md), [warm-up](warm-up.md)
 
+- [closure-format](closure-format.md): version 6 sends each owner one entry for a round, and the audience one summary. It gains little by itself; has the profile and the design of cohorts.
 - [shared-batches](shared-batches.md): one batch of summaries is hashed and archived once for a whole audience, and each owner's part stays a leaf of its own.
 
 ## Conditions and caps
