@@ -60,9 +60,26 @@ final class ReachabilityScan {
         }
     }
 
+    private static final class Peer {
+        final List<Entry> entries = new ArrayList<>();
+
+        /** No entry's window starts before this one. */
+        Window earliestWindow;
+
+        boolean hasOverdueEntry;
+
+        Peer(Window window) {
+            earliestWindow = window;
+        }
+
+        void includeWindow(Window window) {
+            earliestWindow = window.getStartMillis() < earliestWindow.getStartMillis() ? window : earliestWindow;
+        }
+    }
+
     private final LogSummary log;
     private final Rule rule;
-    private final Map<String, List<Entry>> entriesByPeer = new HashMap<>();
+    private final Map<String, Peer> peersById = new HashMap<>();
     private long nextScanMillis;
 
     /** {@code log} must be complete before any round is final. */
@@ -72,7 +89,9 @@ final class ReachabilityScan {
     }
 
     void addRound(String peerId, Round round) {
-        entriesByPeer.computeIfAbsent(peerId, _ -> new ArrayList<>()).add(new Entry(round));
+        Peer peer = peersById.computeIfAbsent(peerId, _ -> new Peer(round.getWindow()));
+        peer.entries.add(new Entry(round));
+        peer.includeWindow(round.getWindow());
     }
 
     /** Call it for each logged change. A block's work is bounded, so the other rounds can follow in the next blocks. */
@@ -87,15 +106,23 @@ final class ReachabilityScan {
             return;
         }
         nextScanMillis = timeMillis + SCAN_INTERVAL_MILLIS;
-        entriesByPeer.forEach((peerId, entries) -> {
-            entries.removeIf(entry -> timeMillis >= entry.round.getWindow().getEndMillis());
-            entries.forEach(entry -> scanEntry(peerId, entry, timeMillis));
+        peersById.forEach((peerId, peer) -> {
+            // Until the earliest window starts or is overdue, the others need no visit.
+            if (peer.hasOverdueEntry
+                    || timeMillis >= peer.earliestWindow.getStartMillis()
+                    || rule.isOverdue(peerId, peer.earliestWindow, timeMillis)) {
+                peer.entries.removeIf(
+                        entry -> timeMillis >= entry.round.getWindow().getEndMillis());
+                peer.entries.forEach(entry -> scanEntry(peerId, entry, timeMillis));
+                peer.hasOverdueEntry = peer.entries.stream().anyMatch(entry -> entry.overdueScanCount > 0);
+            }
         });
     }
 
     /** Releases the models of the final rounds, and forgets those that cannot be the first to be reported. */
     void releaseFinalRounds() {
-        entriesByPeer.forEach((peerId, entries) -> {
+        peersById.forEach((peerId, peer) -> {
+            List<Entry> entries = peer.entries;
             entries.removeIf(entry -> entry.round.isFinal() && !entry.round.countsAsReachable(peerId));
             entries.stream()
                     .filter(this::isFinalAndUnstarted)
