@@ -89,6 +89,7 @@ import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -148,9 +149,8 @@ public final class TrothService {
         replica.setTokenFinder(secretHash -> Optional.ofNullable(tokens.find(secretHash)));
         recoveryFence = new RecoveryFence(replica.getStateReader());
         var historyExecutor = new FairExecutor(environment.createExecutor("api-history"));
-        // No token has an empty name.
-        EffectFeed feed = new EffectFeed(
-                replica.getStateReader(), task -> historyExecutor.executeTask("", task), replica::isCopyingHistory);
+        EffectFeed feed =
+                new EffectFeed(replica.getStateReader(), step -> runIndexStep(replica, historyExecutor, step));
         feed.startIndexing(time.getBlockMillis());
         formerAgents = new FormerAgents(replica.getStateReader(), feed);
         AgentGrants grants = new AgentGrants(
@@ -229,6 +229,16 @@ public final class TrothService {
             long certifiedAtMillis = environment.getWallMillis();
             executor.execute(() -> onCertified(block, certifiedAtMillis));
         });
+    }
+
+    /** Waits while a state transfer copies the history, because the step would read it from the source a second time. */
+    private void runIndexStep(Replica source, FairExecutor historyExecutor, Runnable step) {
+        if (source.isCopyingHistory()) {
+            executor.schedule(Duration.ofSeconds(1), () -> runIndexStep(source, historyExecutor, step));
+        } else {
+            // No token has an empty name.
+            historyExecutor.executeTask("", step);
+        }
     }
 
     /** Returns the holder of a bearer token. The future is already complete if this replica knows the token. */

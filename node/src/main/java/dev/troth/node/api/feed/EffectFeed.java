@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +45,12 @@ public final class EffectFeed implements Projection {
 
     /** Creates a feed that indexes on the calling thread. */
     public EffectFeed(StateReader store) {
-        this(store, Runnable::run, () -> false);
+        this(store, Runnable::run);
     }
 
-    /** @param isStoreRemote whether the stored entries are still being copied from another replica */
-    public EffectFeed(StateReader store, Executor indexExecutor, BooleanSupplier isStoreRemote) {
+    public EffectFeed(StateReader store, Executor indexExecutor) {
         rows = new EffectRows(store);
-        windows = new WindowIndex(store, rows, indexExecutor, isStoreRemote);
+        windows = new WindowIndex(store, rows, indexExecutor);
         segments.add(new EffectSegment(rows.readCount()));
     }
 
@@ -125,10 +123,15 @@ public final class EffectFeed implements Projection {
     }
 
     @Override
-    public synchronized void onStateInstalled(ChainState state) {
+    public void onStateInstalled(ChainState state) {
+        reloadStore(state.getTimeMillis());
+    }
+
+    synchronized void reloadStore(long nowMillis) {
         segments.clear();
         segments.add(new EffectSegment(rows.readCount()));
         windows.markUnsaved();
+        startIndexing(nowMillis);
     }
 
     private synchronized long getStoredCount() {

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +44,6 @@ final class WindowIndex {
 
     private final EffectRows rows;
     private final Executor executor;
-    private final BooleanSupplier isStoreRemote;
     private final WindowRuns runs;
 
     private long storedCount;
@@ -53,11 +51,9 @@ final class WindowIndex {
     private long savedCount;
     private boolean isIndexing;
 
-    /** @param isStoreRemote whether the chunks are still being copied from another replica */
-    WindowIndex(StateReader store, EffectRows rows, Executor executor, BooleanSupplier isStoreRemote) {
+    WindowIndex(StateReader store, EffectRows rows, Executor executor) {
         this.rows = rows;
         this.executor = executor;
-        this.isStoreRemote = isStoreRemote;
         byte[] row = store.get(ROW_KEY);
         try {
             runs = row == null
@@ -102,7 +98,7 @@ final class WindowIndex {
     }
 
     private void scheduleStep() {
-        isIndexing = storedCount - runs.getCoveredCount() >= MIN_STEP_ENTRY_COUNT && !isStoreRemote.getAsBoolean();
+        isIndexing = storedCount - runs.getCoveredCount() >= MIN_STEP_ENTRY_COUNT;
         if (isIndexing) {
             long start = runs.getCoveredCount();
             long end = storedCount;

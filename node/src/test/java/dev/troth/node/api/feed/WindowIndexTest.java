@@ -100,24 +100,22 @@ class WindowIndexTest {
         assertThat(indexSteps).isEmpty();
         assertThat(countStoreReads(nowMillis)).isLessThan(32);
 
-        store.write(List.of(new EncodedRow(new byte[] {0x7E, 3}, null)));
-        feed.onStateInstalled(null);
+        // An empty replica installs a state without the row, and then has no checkpoint while it is idle.
+        List<EncodedRow> installed = store.scan(new byte[] {0x61}, new byte[] {0x64}, Integer.MAX_VALUE);
+        store = new MemoryStateStore();
+        restart(0);
+        store.write(installed);
+        feed.reloadStore(nowMillis);
+        runIndexSteps();
+        assertThat(countStoreReads(nowMillis)).isLessThan(32);
+
         storeCheckpoint();
         restart(nowMillis);
         assertThat(countStoreReads(nowMillis)).isLessThan(32);
     }
 
-    @Test
-    void waitsWithIndexingUntilTheHistoryIsCopied() {
-        feed = new EffectFeed(store, indexSteps::add, () -> true);
-        appendEffects(5_000, _ -> HOUR_MILLIS);
-        storeCheckpoint();
-
-        assertThat(indexSteps).isEmpty();
-    }
-
     private EffectFeed createFeed() {
-        return new EffectFeed(store, indexSteps::add, () -> false);
+        return new EffectFeed(store, indexSteps::add);
     }
 
     private void restart(long nowMillis) {
