@@ -200,6 +200,8 @@
 
 ## Clients and example agents
 
+[batches](batches.md): batch calls without a new rule, one runner for 100,000 effects, listings, and the Python client's connections.
+
 [client-failover](client-failover.md), [example-agents](example-agents.md), [example-agents-late-terms-change](example-agents-late-terms-change.md),
 [example-agents-locked-energy](example-agents-locked-energy.md), [example-agents-lost-condition](example-agents-lost-condition.md),
 [example-agents-refused-offer](example-agents-refused-offer.md), [example-agents-slow-start](example-agents-slow-start.md),

@@ -84,8 +84,12 @@ public final class BatteryAgent {
         try (TrothClient client = builder.build();
                 TrothClient pledgeClient = builder.setTimeout(PLEDGE_TIMEOUT).build()) {
             // The runner must not wait for a request: its stored schedule holds during an outage too.
-            Thread.startVirtualThread(() ->
-                    new Pledger(pledgeClient, awaitResource(client, args[1]), Path.of(args[2] + ".withdrawals")).run());
+            try {
+                Thread.ofPlatform().daemon().start(() ->
+                        new Pledger(pledgeClient, awaitResource(client, args[1]), Path.of(args[2] + ".withdrawals")).run());
+            } catch (OutOfMemoryError e) {
+                System.err.println("BatteryAgent: cannot start a thread, so this run only delivers: " + e.getMessage());
+            }
             String instance = System.getenv().getOrDefault("TROTH_INSTANCE", "");
             new EffectRunner(client, args[1], Path.of(args[2]), instance, new Inverter(client, args[1])).run();
         } catch (ApiException e) {

@@ -367,7 +367,10 @@ def run_agent(client: Client, pledge_client: Client, resource_id: str, cursor_fi
     stopped = threading.Event()
     # The runner must not wait for a request: its stored schedule holds during an outage too.
     arguments = (pledge_client, resource_id, stopped, Path(f"{cursor_file}.withdrawals"))
-    threading.Thread(target=run_pledger, args=arguments, daemon=True).start()
+    try:
+        threading.Thread(target=run_pledger, args=arguments, daemon=True).start()
+    except RuntimeError as error:
+        logger.error("cannot start a thread, so this run only delivers: %s", error)
     try:
         instance = os.environ.get("TROTH_INSTANCE", "")
         EffectRunner(client, resource_id, cursor_file, Inverter(client, resource_id), instance).run()

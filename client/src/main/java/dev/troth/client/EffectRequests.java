@@ -294,7 +294,13 @@ final class EffectRequests {
             return true;
         }
         schedule.requireOpen();
-        Optional<String> objection = device.checkEffect(entry.effect, pledge);
+        Optional<String> objection;
+        try {
+            objection = device.checkEffect(entry.effect, pledge);
+        } catch (Error e) {
+            // Otherwise it would end every step before the feed is read.
+            throw new IllegalStateException("checkEffect failed", e);
+        }
         objection.ifPresent(reason -> schedule.rejectEffect(entry.effect, reason, NO_END_MILLIS));
         return objection.isEmpty();
     }

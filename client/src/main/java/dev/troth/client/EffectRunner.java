@@ -64,8 +64,8 @@ public final class EffectRunner {
                 new EffectReader.Api(
                         () -> await(client.getStatus()),
                         request -> await(client.listEffects(request)),
-                        requests -> await(client.getPledges(requests)),
-                        requests -> await(client.respondToEffects(requests))),
+                        requests -> client.awaitBatches(BatchMethods.createLookupMethod(client), requests),
+                        requests -> client.awaitBatches(BatchMethods.createResponseMethod(client), requests)),
                 resourceId,
                 new RunnerHost(cursorFile),
                 instance,

@@ -611,8 +611,12 @@ public final class TrothClient implements AutoCloseable {
     private <I extends Message, T> CompletableFuture<List<BatchResult<T>>> sendBatches(
             BatchMethod<I, T, ?, ?> method, List<I> items) {
         List<I> copy = List.copyOf(items);
-        return CompletableFuture.supplyAsync(
-                () -> new BatchCall<>(pool, token, timeout, method).sendItems(copy), Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(() -> awaitBatches(method, copy), Thread::startVirtualThread);
+    }
+
+    /** Blocks. One batch needs no other thread, so a runner at its limit on threads still answers. */
+    <I extends Message, T> List<BatchResult<T>> awaitBatches(BatchMethod<I, T, ?, ?> method, List<I> items) {
+        return new BatchCall<>(pool, token, timeout, method).sendItems(items);
     }
 
     private <Q extends Message, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {

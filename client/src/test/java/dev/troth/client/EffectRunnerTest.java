@@ -10,6 +10,7 @@ import dev.troth.proto.EffectWarning;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.ListEffectsResponse;
+import dev.troth.proto.Pledge;
 import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.WarningReason;
 import dev.troth.protocol.ApiErrors;
@@ -17,6 +18,7 @@ import dev.troth.protocol.BatchResults;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -106,6 +108,26 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
         assertStopsStoredEffect(new AcceleratedHost());
     }
 
+    @Test
+    void readsTheFeedAndAnswersOtherEffectsAfterAnErrorOfCheckEffect() {
+        log.issueEffect("own:failing", DISTANT_MILLIS - 1, DISTANT_MILLIS, 1);
+        log.issueEffect("own:healthy", DISTANT_MILLIS - 1, DISTANT_MILLIS, 1);
+
+        assertThatThrownBy(createRunner(request -> {
+                    if (!request.getAfter().isEmpty()) {
+                        testThread.interrupt();
+                        return new CompletableFuture<ListEffectsResponse>().join();
+                    }
+                    return log.readFeed(0, 2);
+                })::run)
+                .isInstanceOf(InterruptedException.class);
+
+        assertThat(log.getPledge("own:healthy").getEffectResponse())
+                .isEqualTo(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED);
+        assertThat(log.getPledge("own:failing").getEffectResponse())
+                .isEqualTo(EffectResponse.EFFECT_RESPONSE_UNSPECIFIED);
+    }
+
     /** The reader and the warning's callback throw an {@link Error}. That warning also causes a write. */
     private void assertStopsStoredEffect(AcceleratedHost host) throws Exception {
         log.issueEffect("own:p", 1, AcceleratedHost.WINDOW_END_MILLIS, 1);
@@ -190,6 +212,14 @@ class EffectRunnerTest extends TwoReplicaFixture implements EffectRunner.Device 
 
     private Path getCursorFile() {
         return directory.resolve("cursor");
+    }
+
+    @Override
+    public Optional<String> checkEffect(Effect effect, Pledge pledge) {
+        if (effect.getId().equals("own:failing")) {
+            throw new OutOfMemoryError("unable to create native thread");
+        }
+        return Optional.empty();
     }
 
     @Override
