@@ -198,6 +198,8 @@
 [participant-bundle-blames-wrong-pledge](participant-bundle-blames-wrong-pledge.md), [participant-bundle-settles-early](participant-bundle-settles-early.md),
 [substituted-archive](substituted-archive.md), [unissued-effects-in-audit](unissued-effects-in-audit.md)
 
+- [parallel-audit](parallel-audit.md): the history index verifies ahead and buffers rows. One archive cannot be replayed in parallel ranges, because it has no snapshots.
+
 ## Clients and example agents
 
 [batches](batches.md): batch calls without a new rule, one runner for 100,000 effects, listings, and the Python client's connections.
@@ -282,6 +284,8 @@
 [rejected-random-histories](rejected-random-histories.md), [simulation](simulation.md), [tests-that-race-deadlines](tests-that-race-deadlines.md),
 [unpinned-rules-version-2](unpinned-rules-version-2.md), [unreported-unreachable-home](unreported-unreachable-home.md),
 [upgrade-check-compares-wording](upgrade-check-compares-wording.md), [version-2-oracles](version-2-oracles.md)
+
+- [streaming-checker](streaming-checker.md): the history checker looks ahead for each round's last mention, releases the round after it, and checks exported files.
 
 ## Releases, operations and reviews
 
