@@ -166,7 +166,7 @@
 [stale-last-page](stale-last-page.md), [stale-read-after-a-pause](stale-read-after-a-pause.md), [stale-withdrawal-answer](stale-withdrawal-answer.md),
 [stream-starves-healthy-home](stream-starves-healthy-home.md), [stream-unreadable-pledge](stream-unreadable-pledge.md)
 
-- [reads-cost-what-they-return](reads-cost-what-they-return.md): a local index of unended effects, history scans in turns, and one encoding of each round update.
+- [reads-cost-what-they-return](reads-cost-what-they-return.md): a local index of unended effects, history scans in turns, one encoding of each round update, and preloading a silent owner's rounds.
 
 ## Memory and overload
 
