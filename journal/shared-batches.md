@@ -46,4 +46,6 @@ A part that can be disclosed alone needs one hiding commitment of its own. That 
 ## Tests
 
 `SharedBatchTest`, `SharedBatchCopiesTest`, `ClosureBundleTest` and `ClosureCheckerTest`. Sharing needs 4 rounds of one home, audience and deadline, so 30% of the simulation's cohorts now get such a group.
+600 simulated runs passed, half of them from version 6 and most of the others with an upgrade. 408 of their blocks had a shared batch.
+The simulation catches a skipped shared batch within 10 seeds. It does not catch summaries that wait for the block's end: no round of 300 seeds sent a message in its decision's block after the decision. `ClosureTest` does, with a cancellation before a retirement.
 `tools/upgrade-check/check_old_clients.py` passed with release 0.5.0: both SDKs verified 10 rounds each, of which 8 had receipts from a shared batch, the adapter dispatched 8 effects, and an organization of 0.5.0 took part as an owner and as a home.

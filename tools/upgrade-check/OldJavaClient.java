@@ -5,6 +5,7 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Round;
 import dev.troth.proto.SubmitPledgeRequest;
+import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +38,10 @@ public final class OldJavaClient {
                 Round round = await(client.awaitOutcome(roundId));
                 System.out.println(Json.print(round));
             }
+        } catch (ApiException e) {
+            // The source launcher cannot print an exception that another thread created.
+            System.err.println(e);
+            System.exit(1);
         }
     }
 }

@@ -64,6 +64,7 @@ class OldClientCheck:
         self.require_shared_receipts(java_rounds, python_rounds)
         self.require_acknowledgements(ven, effect_ids)
         self.check_audits(java_rounds[0])
+        self.check_backup()
 
     def upgrade_organizations(self) -> None:
         for organization_id in NEW_IDS:
@@ -169,6 +170,18 @@ class OldClientCheck:
             self.new.run_command("audit", "explain", bundle_file, *connection)
             bundle_file.unlink()
         print(self.new.run_command("audit", "cross-check", *connection))
+
+    def check_backup(self) -> None:
+        """The home's blocks pass through the API, a second archive, a replay and the history index."""
+        connection = ("--dir", self.cluster.directory)
+        backup, index_file = self.directory / "backup", self.directory / "history.index"
+        self.new.run_command("backup", "create", backup, "--organization", HOME_ID, *connection)
+        self.new.run_command("audit", "replay", "--archive", backup / "archive", *connection)
+        self.new.run_command("history", "update", index_file, "--archive", backup / "archive", *connection)
+        listing = self.new.run_command("history", "rounds", index_file, "--status", "finalized")
+        missing_ids = [round_id for round_id in NEW_ROUNDS + MIXED_ROUNDS if round_id not in listing]
+        require(not missing_ids, f"the history index lacks the finalized rounds {missing_ids}")
+        report_step("the home's backup replays, and its history index has every round")
 
 
 def main() -> int:
