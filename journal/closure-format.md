@@ -90,6 +90,25 @@ No method has over 5%, so tuning is exhausted. After the effects, checkpoint row
 Each round searches for a call and updates its warning 100 ms after each acknowledgement. A home that is 15 s behind thus creates more work for itself, which may explain a closing of over a minute with 50,000 market rounds.
 It is not fixed. That delay should grow with the number of due rounds, which changes a rule.
 
+## Faults on real processes
+
+A test written from outside found no defect. It ran 12 to 21 replicas on 4 busy cores, each in a network namespace with an ext4 loop device, so it says nothing about latency. Its script is not in the repository.
+Each common deadline had 100 to 4,000 rounds with caps, standby, conditions, shared pledges, withdrawals, declines and cancellations. It compared each member's view with the home's and with its effect feed,
+verified each outcome's receipt with `tools/promise-check/receipts.py`, and searched the blocks for the reasons of invalid messages.
+
+| Build | Rounds | Cases | Also passed |
+| --- | --- | --- | --- |
+| bda3e5ae | 2,900 | 31 audiences, which gave 31 shared batches in one block. At a deadline: killed leaders, power loss of the home and an owner, paused and killed relays, and a cut with a key rotation and a restart of the home. Then an empty disk, a restored backup, a scrub, three members' first start, and a site recovery of the home | `cross-check`, `replay`, the history index, 16 bundles |
+| bda3e5ae | 1,800 | Default settings stay at version 5, and 0.5.0 serves and replays that data. A rolling upgrade, and an organization of 0.5.0 as a member and as the only relay. A retired home, with 135 forwarded outcomes of version 6 | The same, with 24 bundles |
+| b8da44b2 | 4,900 | A paused owner, a paused home, a one-way partition with a wrong clock, power loss of all replicas while effects were deferred, and 4,000 rounds during a cut | The same, with 16 bundles; the history checker |
+| b8da44b2 | 900 | The upgrade from 0.5.0 activates version 6 while 400 rounds are open, and rounds of both versions close at one deadline | The history checker |
+| b68d8997 | 7,446 | Announcements that are deferred until the outcome, a round of 12,006 pledges, and the retirement of a running owner at the deadline | The history checker |
+
+- A bundle named another round only in `taken_by`, as [audit.md](../docs/audit.md#export-a-round) allows. A grant report's can name rounds that the disposition does not.
+- The largest receipt listed 139 batches. A slice ends with a whole block, so it can exceed 128.
+- Build b8da44b2 cannot replay the logs of bda3e5ae, and reports only that `streams_root` differs. The likely cause is the change of the probe interval in version 6. Until it is pinned, audit a log with the build that wrote it.
+- Not covered: history stores, more than 7 organizations, a change of members, and a site recovery that loses a block.
+
 ## Next: cohorts
 
 Removing the resource's work alone would save about a third. Each row of the table must shrink, so build in this order, and measure each with the recordings above.
