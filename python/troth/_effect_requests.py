@@ -29,7 +29,7 @@ _CLAIM_LEAD_MILLIS = 5_000
 _RENEWAL_INTERVAL_DIVISOR = 16
 _MIN_RENEWAL_INTERVAL_MILLIS = 5_000
 _MAX_RENEWAL_INTERVAL_MILLIS = 30_000
-# The interval is at least this long for each effect that is being delivered. That suffices even for single calls.
+# The interval is at least this long for each effect that is being delivered.
 _RENEWAL_MILLIS_PER_EFFECT = 2
 # An acknowledgement is valid for two intervals and this time, which lets a renewal outlast a failover.
 _VALIDITY_MARGIN_MILLIS = 5_000

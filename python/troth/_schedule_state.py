@@ -82,6 +82,8 @@ class ScheduleState:
     unread_ids: set[str] = field(default_factory=set)
     # The feed's last warning of each effect.
     warnings: dict[str, EffectWarning] = field(default_factory=dict)
+    # The warnings of the last `format_text`, with their lines. Each effect of a fleet can have a warning.
+    _warning_lines: dict[str, tuple[EffectWarning, str]] = field(default_factory=dict, compare=False)
 
     def format_text(self) -> str:
         lines = [self.cursor]
@@ -97,7 +99,13 @@ class ScheduleState:
         lines += [f"stop {effect_id}" for effect_id in sorted(self.stop_ids)]
         lines += [f"warned {effect_id}" for effect_id in sorted(self.warned_ids)]
         lines += [f"unread {effect_id}" for effect_id in sorted(self.unread_ids)]
-        lines += [f"warning {json.dumps(warning)}" for warning in self.warnings.values()]
+        earlier_lines, self._warning_lines = self._warning_lines, {}
+        for effect_id, warning in self.warnings.items():
+            cached = earlier_lines.get(effect_id)
+            if cached is None or cached[0] is not warning:
+                cached = warning, f"warning {json.dumps(warning)}"
+            self._warning_lines[effect_id] = cached
+            lines.append(cached[1])
         return "\n".join(lines)
 
     def parse_text(self, text: str, resource_id: str) -> None:

@@ -50,7 +50,7 @@ final class EffectRequests {
 
     private static final long MIN_RENEWAL_INTERVAL_MILLIS = 5_000;
     private static final long MAX_RENEWAL_INTERVAL_MILLIS = 30_000;
-    /** The interval is at least this long for each effect that is being delivered. That suffices even for single calls. */
+    /** The interval is at least this long for each effect that is being delivered. */
     private static final long RENEWAL_MILLIS_PER_EFFECT = 2;
     /** An acknowledgement is valid for two intervals and this time, which lets a renewal outlast a failover. */
     private static final long VALIDITY_MARGIN_MILLIS = 5_000;

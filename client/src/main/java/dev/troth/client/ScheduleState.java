@@ -8,9 +8,11 @@ import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.Json;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
@@ -109,6 +111,9 @@ final class ScheduleState {
     /** The feed's last warning of each effect. */
     final Map<String, EffectWarning> warnings = new LinkedHashMap<>();
 
+    /** Those of the last {@link #formatText}. Each effect of a fleet can have a warning. */
+    private IdentityHashMap<EffectWarning, String> warningLines = new IdentityHashMap<>();
+
     String cursor = "";
     /** When a cursor first showed the last site recovery, which may have lost any earlier acknowledgement. */
     long recoveryMillis;
@@ -129,7 +134,14 @@ final class ScheduleState {
         stopIds.forEach(effectId -> lines.add("stop " + effectId));
         warnedIds.forEach(effectId -> lines.add("warned " + effectId));
         unreadIds.forEach(effectId -> lines.add("unread " + effectId));
-        warnings.values().forEach(warning -> lines.add("warning " + Json.print(warning)));
+        IdentityHashMap<EffectWarning, String> earlierLines = warningLines;
+        warningLines = new IdentityHashMap<>(warnings.size());
+        for (EffectWarning warning : warnings.values()) {
+            String line =
+                    Objects.requireNonNullElseGet(earlierLines.get(warning), () -> "warning " + Json.print(warning));
+            warningLines.put(warning, line);
+            lines.add(line);
+        }
         return lines.toString();
     }
 
