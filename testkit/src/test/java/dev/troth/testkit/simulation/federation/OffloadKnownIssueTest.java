@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troth.ledger.store.StoreException;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.testkit.simulation.SimulatedMachine;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,7 +35,14 @@ class OffloadKnownIssueTest extends OffloadScenario {
                 "the first store has a chunk",
                 () -> firstStore.objects.values().stream().anyMatch(content -> content.size() > 1_000),
                 ofSeconds(60));
-        participant.findLeader().beginOutage(SimulatedMachine::crash).run();
+        // A successor whose certificates have the same signers uploads the same objects, so every replica leads once.
+        Set<SimulatedReplica> formerLeaders = new HashSet<>();
+        for (int crashCount = 0; crashCount < 20 && formerLeaders.size() < 3; crashCount++) {
+            SimulatedReplica leader = participant.findLeader();
+            formerLeaders.add(leader);
+            leader.beginOutage(SimulatedMachine::crash).run();
+            simulation.runFor(ofSeconds(20));
+        }
         secondStore.writeFault = content -> content;
         waitUntilOffloaded();
 
