@@ -204,6 +204,8 @@ def run_scenario(options, work_directory):
     wait_until(lambda: not fleet.running_ids, "every device has stopped")
     print(f"stopped {max(fleet.stop_times.values()) - end:.2f} s after the window's end", flush=True)
 
+    # The devices can stop before the runner's next poll, and arming another phase would cancel that poll's kill.
+    wait_until(lambda: killer.phase != "deliver", "the runner has polled again")
     killer.arm("report")
     start_time = time.time()
     require_results(agent.report_deliveries({"effect_id": each["id"], "delivered_kwh": each["kw"]} for each in pledges))
