@@ -2,7 +2,6 @@ package dev.troth.testkit.simulation.federation;
 
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 
-import dev.troth.core.rules.Rules;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.Caller;
 import dev.troth.proto.ListEffectsRequest;
@@ -26,11 +25,6 @@ abstract class AgentScenario extends TwoOrganizationScenario {
     static final Caller SECOND = createCaller("second", Role.ROLE_AGENT);
 
     private final Map<String, Long> versionsByName = new HashMap<>();
-
-    @Override
-    Rules getRules() {
-        return Rules.NEWEST;
-    }
 
     static Caller createCaller(String name, Role role) {
         return Caller.newBuilder()

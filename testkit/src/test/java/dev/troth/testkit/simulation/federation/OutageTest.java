@@ -3,6 +3,7 @@ package dev.troth.testkit.simulation.federation;
 import static dev.troth.testkit.simulation.Identities.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.validation.Limits;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.Caller;
 import dev.troth.proto.DeclineFailure;
@@ -201,6 +202,51 @@ class OutageTest extends AgentScenario {
         endOutage(OPERATOR);
 
         assertThat(readResource("battery", Duration.ofMinutes(15)).getFreeKw()).isEqualTo(1_000);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void endsTheOverlapOfAnotherOutage() {
+        setAgents("battery", FIRST);
+        var request = RestoreResourceRequest.newBuilder()
+                .setName("battery")
+                .setWindow(createWindow(Duration.ZERO, Duration.ofHours(1)))
+                .build();
+        reportOutage(OPERATOR, Duration.ZERO);
+        reportOutage(FIRST, Duration.ofMinutes(30));
+
+        call(getReplica(0), service -> service.restoreResource(OPERATOR, request));
+
+        assertThat(readResource("battery", Duration.ofMinutes(45)).getFreeKw()).isEqualTo(1_000);
+        assertThat(readResource("battery", Duration.ofMinutes(75)).getFreeKw()).isZero();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void raisesTheAgentsStepOfZeroOutsideTheOutage() {
+        setAgents("battery", FIRST);
+        putSchedule(Duration.ofHours(2), 0);
+        reportOutage(OPERATOR, Duration.ZERO);
+
+        endOutage(OPERATOR);
+
+        assertThat(readResource("battery", Duration.ofMinutes(125)).getFreeKw()).isEqualTo(1_000);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void leavesTheScheduleOfAResourceWithTheMaximumOfAgents() {
+        setAgents(
+                "battery",
+                IntStream.range(0, Limits.MAX_AGENTS_PER_RESOURCE)
+                        .mapToObj(index -> createCaller("agent-" + index, Role.ROLE_AGENT))
+                        .toArray(Caller[]::new));
+
+        DeclineResourceResponse response = reportOutage(OPERATOR, Duration.ZERO);
+
+        assertThat(response.getUnavailable()).isFalse();
+        assertThat(response.getFailures(0).getError().getCode()).isEqualTo(ErrorCode.ERROR_CODE_TOO_LARGE);
+        assertThat(readResource("battery", Duration.ofMinutes(5)).getFreeKw()).isEqualTo(1_000);
     }
 
     @Test

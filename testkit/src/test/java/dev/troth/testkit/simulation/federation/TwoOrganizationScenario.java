@@ -58,9 +58,9 @@ abstract class TwoOrganizationScenario {
         return Profile.VARIED;
     }
 
-    /** The constructor calls this method. */
+    /** The constructor calls this method. {@code -Drules-version=5} selects the version that is deployed by default. */
     Rules getRules() {
-        return Rules.NEWEST;
+        return Rules.decode(Integer.getInteger("rules-version", Rules.NEWEST.getVersion()), "-Drules-version");
     }
 
     /** The constructor calls this method. */
