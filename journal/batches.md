@@ -38,6 +38,18 @@ the order of events of different effects within one second, and none changed in 
   that its organization was unreachable, and a notice would have waited as long. A fleet's runner now reads for up to 5 s before it sends.
 - The Python timers made three passes with a call for each entry. With 100,000 effects and a fake client, inline tests and slots cut their CPU time from 6.5 s to 1.3 s.
   The runner's file is still rewritten whole (5.6 s of that run), and its due requests are found by a scan (6.8 s). An append-only file and a heap would be next.
+- **Reading first made it slower,** because the runner now met the warnings early: about three for each effect once the window has begun. Every write printed them all again.
+
+| A new runner acknowledges 100,000 effects, on 3 busy cores with six replicas | Python, s | Java, s |
+| --- | --- | --- |
+| First version | 61 | 35 |
+| It reads first, has the cheaper timers, and gets 1,000 active effects a page | 90 | 84 |
+| It also formats each warning once | 62 | 32 |
+
+These are single runs under varying load, so the only established gain is the end of the false warnings. The same acknowledgements take 4 to 6 s without a runner. This is the worst gap that remains.
+
+With 10,000 devices and a replica killed in each of four phases, every effect was acknowledged 10.2 s after the deadline, and every device had stopped 0.05 s after the end.
+With 3,000, the scenario also passed while each killed replica of 0.5.0 came back as 0.6.0. It fails with a planted second start, and with a planted missing stop.
 
 **The thread limit.** The timer loop started a thread for each write, and ended when that failed. The writer is now one thread, whose start is retried, like the reader's.
 In Java, an `Error` of a callback also ended the run, and a callback that cannot start a thread throws one. A batch needs no thread beside its caller's.
@@ -57,3 +69,8 @@ price that such a write's refusal elsewhere is an unknown result. An idle connec
 10 s, because the monitor cannot see a firewall that has dropped it.
 
 The handshake's timeout doubles once it has elapsed at every replica. Before, replicas that all took 1.2 s failed every call.
+
+## The Java client's probes
+
+An idle agent probes six times a second, and each status described every peer: 11 kB a second among 60 organizations. A header now reduces the answer to `ready`. A replica of 0.5.0
+would refuse a request field, and a proxy may not route the standard health service. The rate of probes is unchanged, and the new traffic was not measured.
