@@ -273,6 +273,8 @@
 [sixty-organizations](sixty-organizations.md), [sixty-organizations-version-4](sixty-organizations-version-4.md), [slice-verification](slice-verification.md),
 [start-up](start-up.md), [state-layout](state-layout.md), [where-the-time-goes](where-the-time-goes.md)
 
+- [steady-load](steady-load.md): deferred background slices, outcomes without a rate limit, and small blocks on the event loops. Sixty organizations still overload one machine.
+
 ## Testing and verification
 
 [bit-flip-undone-by-sync](bit-flip-undone-by-sync.md), [checker-accepts-premature-loss](checker-accepts-premature-loss.md),

@@ -66,7 +66,7 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /**
-     * Lets 210 replicas share 32 cores with fewer blocks and slices. It is off by default, because it adds up to 240 ms to an
+     * Makes fewer blocks and slices, for hosts with five replicas a core or more. It is off by default, because it adds up to 240 ms to an
      * acknowledgement. crowded-host.options sets it, and journal/steady-load.md has the measurements.
      */
     private static final boolean IS_HOST_CROWDED = Boolean.getBoolean("troth.crowded");

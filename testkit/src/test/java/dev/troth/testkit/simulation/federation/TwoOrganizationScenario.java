@@ -37,7 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class TwoOrganizationScenario {
     static final String ROUND_ID = "org-1:round";
 
-    final RunContext context = new RunContext(1, getProfile(), getRules(), _ -> {});
+    final RunContext context = new RunContext(getSeed(), getProfile(), getRules(), _ -> {});
     final Simulation simulation = context.getSimulation();
     final BlockMonitor monitor = new BlockMonitor(context);
     final SimulatedOrganization home;
@@ -51,6 +51,11 @@ abstract class TwoOrganizationScenario {
         home = new SimulatedOrganization(
                 context, "org-1", getHomeReplicaCount(), monitor, selectLogOptions(logOptionCandidates));
         participant = new SimulatedOrganization(context, "org-2", 3, monitor, selectLogOptions(logOptionCandidates));
+    }
+
+    /** The constructor calls this method. */
+    long getSeed() {
+        return 1;
     }
 
     /** The constructor calls this method. */
