@@ -29,6 +29,7 @@ the report lists the pledges again and sets `has_more`.
 - The schedule does not record why a step is 0. A later put that omits the step ends the outage, although its `if_version` proves that the writer has read the step.
 - The report overwrites the agent's own steps in the window, and the end does not bring them back.
 - An end raises every step of 0 in its window: also the overlap with another outage, and an agent's own step.
+- An admin's put that repeats the step makes it the ceiling, which no end can raise.
 - An operator's report cannot list the proxy beside 1,000 agents.
 - A report raises the resource's version by up to three.
 

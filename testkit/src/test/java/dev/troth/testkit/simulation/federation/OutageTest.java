@@ -250,6 +250,24 @@ class OutageTest extends AgentScenario {
     }
 
     @Test
+    @Tag("known-issue")
+    void cannotEndAnOutageWhoseStepAnAdminHasPut() {
+        setAgents("battery", FIRST);
+        reportOutage(OPERATOR, Duration.ZERO);
+        Resource resource = readResource("battery", Duration.ZERO);
+        var request = PutResourceRequest.newBuilder()
+                .setName("battery")
+                .setIfVersion(resource.getVersion())
+                .setTerms(resource.getTerms().toBuilder().setCapacityKw(2_000))
+                .build();
+        call(getReplica(0), service -> service.putResource(ADMIN, request));
+
+        endOutage(OPERATOR);
+
+        assertThat(readResource("battery", Duration.ofMinutes(5)).getFreeKw()).isZero();
+    }
+
+    @Test
     void refusesNewPledgesWhileAWithdrawalAwaitsTheHome() {
         openRound(Duration.ofMinutes(10));
         submit(ROUND_ID, "open", createTerms("battery", 1));
