@@ -8,7 +8,7 @@ Read these first, in this order:
 - The protocol: [last-message-can-be-lost](last-message-can-be-lost.md), [level-triggered-closing](level-triggered-closing.md), [grants](grants.md) and [closure-format](closure-format.md).
 - A replica: [replica-pipeline](replica-pipeline.md), [replica-recovery](replica-recovery.md) and [rules-upgrade](rules-upgrade.md).
 - Testing: [simulation](simulation.md) and [history-checker](history-checker.md).
-- Speed: [where-the-time-goes](where-the-time-goes.md) and [steady-load](steady-load.md).
+- Speed: [full-size-baseline](full-size-baseline.md) and [steady-load](steady-load.md).
 
 ## Design decisions and measurements
 
@@ -172,7 +172,7 @@ Read these first, in this order:
 - [cost-of-rules-2](cost-of-rules-2.md): 0.1.0 against rules version 2, which no longer sustained 120,000 pledges/s.
 - [cost-of-the-fixes](cost-of-the-fixes.md): 0.2.0 against successive sets of fixes. The first raised steady CPU time by 4 to 7%.
 - [fold-cost](fold-cost.md): two attempts to lower the fold's cost for a pledge. The first gained nothing, and the second halved it.
-- [full-size-baseline](full-size-baseline.md): the question for a checked measurement of release 0.5.0 with 60 organizations, and the layout that it needs.
+- [full-size-baseline](full-size-baseline.md): where the time goes at 60 organizations, for 0.5.0 and version 6, with up to 50,000 rounds at one deadline. The tail is one home.
 - [growth](growth.md): in the simulation, a pledge costs 1.38 to 1.85 times as much CPU time with 200 organizations as with 60.
 - [home-pledge-cost](home-pledge-cost.md): the home stores pledges in chunks of primitive arrays, which lowers the cost of folding and checkpoints.
 - [jvm-options](jvm-options.md): the heap is pre-touched and the young generation has a fixed size, to shorten collection pauses.
@@ -492,6 +492,7 @@ The status is the one that the journal records. A fix that changes the rules app
 - [http2-writability](http2-writability.md): a large gRPC response sometimes never got its trailers. Fixed.
 - [idle-connections](idle-connections.md): idle unauthenticated connections exhausted file descriptors, and halted a replica. Fixed.
 - [outage-burst-blocks-reads](outage-burst-blocks-reads.md): a burst of outage reports blocked every read. Fixed.
+- [outcome-cursor](outcome-cursor.md): `WatchOutcomes` follows the round feed. Streams ended because replicas were busy, and never for their backlog.
 - [outcome-stream](outcome-stream.md): the SDK's flow control delayed `WatchOutcomes` by seconds. Fixed.
 - [resource-checks-block-reads](resource-checks-block-reads.md): a burst of resource checks blocked every read. Fixed.
 - [round-feed-relative-start](round-feed-relative-start.md): a round feed that started at `now` skipped updates after a failover. Fixed.

@@ -7,7 +7,7 @@
 3. Which costs grow with the federation, and what does removing each gain?
 
 The smallest layout that holds the federation is that of release 0.3.0's measurement: 210 replicas on 28 machines of 8 cores, and a driver of 8.
-[performance.md](../docs/performance.md#sixty-organizations-on-separate-machines) has the layout and the commands. The first two sections are the baseline, and [the changes](#what-the-compilers-did) follow.
+[The last section](#the-runs-of-release-040) has the layout and the commands. The first two sections are the baseline, and [the changes](#what-the-compilers-did) follow.
 
 ## Commit 871c95c7
 
@@ -132,7 +132,7 @@ Times are p50 / p90 / p99 in ms. One combination's p99 varied between 160 and 54
 
 **Questions.** Where does the final commit stand beside 0.3.0 on the same machines? Do 50,000 rounds close? Do autogroups explain the starved fold?
 
-[performance.md](../docs/performance.md#sixty-organizations-on-separate-machines) has every run of 57f87f9e. Two sets of machines ran at once to save time, which may have added to their hosts' contention.
+[The last section](#the-runs-of-release-040) has every run of 57f87f9e. Two sets of machines ran at once to save time, which may have added to their hosts' contention.
 
 | p50 / p99, ms | Decision | Transit | Participant's block to the driver |
 | --- | --- | --- | --- |
@@ -163,3 +163,47 @@ All 50,000 rounds ended at every participant, the last after 48.8 s: 36,289 fina
 
 So at this size the delay is a limit of capacity, and no hang. Sixty organizations were not run again. The history checker accepted every outcome and effect, but reported 29,397 warnings as late, and
 about 600 in runs of 12,500 rounds. Warnings share a budget of work in each block, which is the probable cause. That was not traced.
+
+## The runs of release 0.4.0
+
+**Every latency and CPU target is missed.** Against release 0.3.0, only the gain at a common deadline is established.
+
+A federation has 4,000 agents, and 210 replicas on 28 virtual machines of 8 cores, with a driver of 8. Seven sites of 5, 3, 3, 3, 5, 3 and 6
+consecutive machines are 40 ms apart. A round trip inside a site, or to the driver, takes 2 ms. Two such sets of machines ran at once, and each alternated between
+commit 57f87f9e and 0.3.0. Each run is a new federation under these commands, so its common deadline is the first since the start.
+Processors differ by up to a factor of 2, and the worst machine of a run lost 45 to 62% of its time to its host.
+
+```sh
+./troth cluster init --dir D --organizations 60 --replicas 5,3,3,3 --heap 2500m --hosts HOST,...
+./troth cluster start --dir D --host HOST --bootstrap    # on each host, with a copy of D
+export TROTH_JAVA_OPTIONS='-XX:+UseParallelGC -Xms26g -Xmx26g -Xmn16g -XX:SurvivorRatio=12 -XX:+AlwaysPreTouch -XX:MetaspaceSize=256m'
+./troth bench steady --dir D --grid --no-replay --feeds --rate 5560 --open-rounds 50000 --ramp 35 --seconds 15
+./troth bench steady --dir D --grid --no-replay --feeds --rate 556 --warmup 4 --seconds 15 --seed 2
+./troth bench aligned --dir D --grid --no-replay --rate 556 --aligned-rounds 12500 --preload-rate 8000 --ramp 10 --warmup 4 --seconds 10 --seed 3
+```
+
+| | Workload | Measure, ms | Target | Floor | 57f87f9e | 0.3.0 | 57f87f9e without autogroups |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| T1 | 5,560 pledges/s | Deadline-to-effect p50 | | | 244, 195, 298 | 216, 389, 192 | 120 |
+| | | Its p99 | 120 | 28 | **629, 520, 793** | 619, 1,784, 620 | **337** |
+| | | Its maximum | | | 852, 699, 1,215 | 1,057, 2,044, 939 | 607 |
+| | | First-to-last effect skew, p99 | | | 477, 371, 638 | 441, 1,603, 409 | 252 |
+| | | Until the feed returns the effect, p99 | | | 698, 650, 1,004 | 707, 3,011, 727 | 374 |
+| | | Acknowledgement p99 | 120 | 52 | **519, 437, 499** | 546, 1,602, 430 | **279** |
+| | | CPU a pledge, over all replicas | 8 | 4 | **18.9, 16.8, 18.2** | 19.2, 17.5, 19.2 | **17.2** |
+| | | Timely pledges acknowledged, % | 99.9 | | 99.97, 99.99, 99.98 | 99.97, 91.8 (not valid), 99.98 | 100 |
+| | 556 pledges/s | Deadline-to-effect p99 | 60 | 28 | **374** (second run only) | 242, 265, 258 | |
+| T2 | 12,500 rounds close at once, at 556/s | Deadline-to-effect p50 | | | 1,242, 845, 2,607 | 3,815, 4,280, 3,784 | 1,325 |
+| | | Its p99 | 300 | | **3,774, 1,844, 4,875** | 6,246, 6,780, 5,641 | **1,777** |
+| | | Acknowledgement p99 | 200 | | **1,060, 1,040, 2,449** | 2,848, 3,559, 2,718 | **1,015** |
+| | | Timely pledges acknowledged, % (none is valid) | 99.9 | | **99.80, 99.64, 99.53** | 97.4, 96.3, 97.4 | **99.74** |
+
+- **In the second run of 57f87f9e, one replica exited** under 5,560 pledges/s, and stayed down. Its log was lost, so the cause is unknown. The checker passed after that load.
+  That run's two later figures are unchecked. The other runs at 556/s timed out, after waiting for warm-ups.
+- **T1** is bound by the wait for a core, and by the slowest of a round's organizations. Warm-ups took up to 9 minutes on these shared machines, and the benchmark
+  waits for 2, so some still ran. In 0.3.0's second run, the driver lost 63% of its time to its host.
+- **T2** has its median round decided within 21 ms. The rest is execution on saturated machines, where the JIT compilers take 30% of the replicas' CPU.
+  The slowest 1% of a run end at one organization. T2's target is for 5,560 other pledges/s, which was not run.
+- **50,000 rounds at one deadline did not finish** within 38 s, in one run with `--preload-rate 12000`. It acknowledged 81% of the timely pledges, and its history is unchecked.
+- `troth cluster` gives each replica its own session, so Linux shares a host equally among busy and idle organizations. The last column is one run
+  with `sysctl kernel.sched_autogroup_enabled=0`. Try that where replicas share a host.
