@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.Round;
@@ -13,6 +14,11 @@ import org.junit.jupiter.api.Test;
 
 /** From rules version 6, a round's receipt has only the summary, so no agent is denied it. */
 class AgentSummaryReceiptTest extends AgentScenario {
+    @Override
+    Rules getRules() {
+        return Rules.NEWEST;
+    }
+
     @Test
     void receiptHasNothingOfAnotherAgentsUnmetCondition() throws InvalidProtocolBufferException {
         setAgents("a-smelter", FIRST);
