@@ -46,7 +46,7 @@ Read these first, in this order:
 - [escrow-fold](escrow-fold.md): resources and participations are folds over their own events, and the resource owns its pledges.
 - [escrow-limits](escrow-limits.md): bounds on the memory and work of resources and pledges at their owner, with a share for each subject.
 - [grants](grants.md): from rules version 4, a resource grants kW to a round, and the home chooses the pledges.
-- [pooled-grant-schema](pooled-grant-schema.md): one grant for each home, deadline and resource, as cumulative step functions.
+- [pooled-grant-schema](pooled-grant-schema.md): one grant for each home, deadline and resource: the exact rules, their model, and eight defects of the first schema.
 - [resource-ceiling](resource-ceiling.md): the admin's terms are a ceiling for an agent's puts, and the budgets of both stay in force.
 - [retirement](retirement.md): how a lost organization is retired and its rounds are abandoned, through certified messages with receipts.
 
