@@ -268,15 +268,24 @@ class StandbyTest extends ContingencyScenario {
 
     @Test
     void leavesTheMaximumToAnOverdueOwnerWhoseStandbyAlonePreventsAStandDown() {
+        assertCallsThePeakerAfterAPause(2_000);
+    }
+
+    @Test
+    void leavesTheMaximumToAnOverdueOwnerAlsoAfterTheWaitForItHasEnded() {
+        assertCallsThePeakerAfterAPause(18_000);
+    }
+
+    private void assertCallsThePeakerAfterAPause(long pauseMillis) {
         decideRound(
                 createCappedTerms().setStandbyKw(700).setMaxKw(850).setRequiredKw(800),
                 createFirm("north:peaker", 450));
         acknowledgeCommitted();
         federation.runUntil(DEADLINE + 60_000);
-        federation.pause("north", DEADLINE + 62_000);
+        federation.pause("north", DEADLINE + 60_000 + pauseMillis);
 
         respond(EFFECT_RESPONSE_DECLINED, "east:smelter");
-        federation.runUntil(DEADLINE + 63_000);
+        federation.runUntil(DEADLINE + 61_000 + pauseMillis);
 
         assertThat(getRound(ROUND).getRemainingKw()).isEqualTo(850);
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:smelter");
