@@ -89,6 +89,34 @@ I had turned huge pages off for small replicas without measuring, and turned the
 
 Frames were not combined. A block's 16 frames in a group of 3 are separated by a sync, a round trip or the fold, so sharing a record would delay the commit.
 
+## Four organizations on one machine
+
+0.5.0 and `9e2d9fc1` under version 6 alternated three times on 32 idle vCPUs. Times are in ms, in the order of the runs. The first run of 0.5.0 waited 104 s for the host's CPUs, and the others at most 14 s.
+
+```sh
+TROTH_RULES_VERSION=6 ./troth cluster start --dir D --organizations 4 --heap 6g     # each bench has --dir D --no-replay
+./troth bench aligned --grid --rate 5560 --aligned-rounds 5000 --preload-rate 20000 --ramp 8 --warmup 2 --seconds 8 --seed 61
+./troth bench steady --grid --rate 5560 --ramp 3 --warmup 4 --seconds 10 --seed 62
+```
+
+| Workload | Measure | 0.5.0 | Version 6 |
+| --- | --- | --- | --- |
+| 5,000 rounds at one deadline | Effect p99 | 441, 349, 357 | 294, 320, 339 |
+| | The trace's `last_block` p99 | 221, 184, 204 | 178, 193, 207 |
+| | Acknowledgement p99 | 251, 217, 242 | 190, 185, 222 |
+| | CPU a pledge | 2.93, 2.78, 2.73 | 2.59, 2.65, 2.65 |
+| 5,560/s | Effect p99 | 31, 18, 17 | 19, 17, 21 |
+| | Acknowledgement p99 | 37, 28, 27 | 26, 26, 28 |
+| | CPU a pledge | 2.25, 2.21, 1.96 | 1.91, 1.80, 2.04 |
+
+All twelve reports are `valid`, passed the history checker, and acknowledged at least 99.997% of the timely pledges. **Neither workload is clearly slower.** The lower effect p99 at the common deadline may come from
+the driver, which now reads `WatchOutcomes`: `last_block` does not depend on the driver, and did not change. The comparison includes every change since 0.5.0, so it does not isolate inlining.
+
+**90,000/s is still unmeasured.** It followed as a third benchmark, and a timeout of 195 s for the whole sequence ended it in all six runs. The first two had taken 160 to 186 s.
+
+**These changes have no checked fault run under load.** Two runs of `run_scenario.py --fault-seconds 240 --gap-seconds 16`, under versions 5 and 6, ended with an error before any checker ran, because the machine lacked `nft`.
+The script does not test for it at the start, and reports the error only when the period of faults has ended.
+
 ## A crowded host
 
 From five replicas a core, `troth cluster start` adds `crowded-host.options`: only the first compiler, 80 ms between blocks that close no round, and a batching interval of 1 s. Without the last two, and on a
