@@ -199,6 +199,7 @@ Read these first, in this order:
 - [history-checker](history-checker.md): an independent checker judges each benchmark and simulation from the certified logs.
 - [load-generator](load-generator.md): the workload is generated before the run and sent in an open loop, identically for Troth and PostgreSQL.
 - [model-checking](model-checking.md): a Spin model of the closing protocol that follows the Java method by method.
+- [mutation-points](mutation-points.md): planted bugs are constants that the code tests. Also the short test tier and `core.legacy`.
 - [promise-check](promise-check.md): an independent check of what clients were told under real faults, with the result of each run.
 - [simulation](simulation.md): the deterministic simulation of production code, and the bugs that it did and did not find.
 - [streaming-checker](streaming-checker.md): the history checker looks ahead for each round's last mention, releases the round after it, and checks exported files.
@@ -687,3 +688,4 @@ The status is the one that the journal records. A fix that changes the rules app
 - [contradictory-documents](contradictory-documents.md): the documents contradicted each other in 17 statements. Fixed.
 - [damaged-start-up-cache](damaged-start-up-cache.md): a damaged JVM start-up cache crashed every start. Fixed by a checksum.
 - [files-of-another-user](files-of-another-user.md): commands that rewrite a replica's files replaced symbolic links, and reset owners and modes. Fixed.
+- [infrastructure-failures](infrastructure-failures.md): DNS outages, JDK updates, nginx's defaults and bursts of handshakes. Partly fixed.
