@@ -36,7 +36,7 @@ public final class BenchmarkSeries implements AutoCloseable {
         this.options = options;
         this.progress = progress;
         this.clients = new ClusterClients(cluster, options.connectionCount());
-        this.feeds = options.readFeeds() ? new FeedLog(clients, options.acknowledgeEffects(), progress) : null;
+        this.feeds = options.readFeeds() ? new FeedLog(clients, options, progress) : null;
         if (feeds != null) {
             feeds.startPolling();
         }

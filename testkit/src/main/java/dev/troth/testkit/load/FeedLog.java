@@ -38,13 +38,14 @@ final class FeedLog implements AutoCloseable {
     private final List<EffectAcknowledger> acknowledgers;
     private volatile boolean closed;
 
-    FeedLog(ClusterClients clients, boolean acknowledgesEffects, Consumer<String> progress) {
+    FeedLog(ClusterClients clients, LoadOptions options, Consumer<String> progress) {
         this.clients = clients;
-        this.acknowledgesEffects = acknowledgesEffects;
+        this.acknowledgesEffects = options.acknowledgeEffects();
         this.progress = progress;
         this.acknowledgers = IntStream.range(0, clients.getOrganizationCount())
                 .mapToObj(index -> new EffectAcknowledger(
                         clients.getClient(index, 1),
+                        !options.singleAcknowledgements(),
                         roundId -> getEffects(roundId).acknowledgedNanos().set(index, System.nanoTime())))
                 .toList();
     }
@@ -144,9 +145,9 @@ final class FeedLog implements AutoCloseable {
         Map<String, Long> kwByRound = new HashMap<>();
         for (Effect effect : effects) {
             kwByRound.merge(effect.getRoundId(), effect.getKw(), Long::sum);
-            if (acknowledgesEffects) {
-                acknowledgers.get(organizationIndex).addEffect(effect.getId(), effect.getRoundId());
-            }
+        }
+        if (acknowledgesEffects) {
+            acknowledgers.get(organizationIndex).addEffects(effects);
         }
         kwByRound.forEach((roundId, kw) -> {
             List<Delivery> deliveries = getEffects(roundId).deliveries();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replay the checker also re-executes every log
  * @param readFeeds the driver also reads every effect feed during the run
  * @param acknowledgeEffects it acknowledges each effect that it reads
+ * @param singleAcknowledgements it does so with one call for each effect, instead of batches
  */
 public record LoadOptions(
         Transport transport,
@@ -28,7 +29,8 @@ public record LoadOptions(
         Duration drainTimeout,
         boolean replay,
         boolean readFeeds,
-        boolean acknowledgeEffects) {
+        boolean acknowledgeEffects,
+        boolean singleAcknowledgements) {
 
     public enum Transport {
         STREAM,

@@ -81,6 +81,12 @@ final class SenderOptions {
     @Option(names = "--acknowledge", description = "As --feeds, and acknowledge every effect, so that no round warns.")
     boolean acknowledgeEffects;
 
+    @Option(
+            names = "--single-acknowledgements",
+            description = "Acknowledge each effect with a call of its own, instead of in batches. Release 0.5.0 has no"
+                    + " batches: without this, the SDK falls back to single calls after each refused batch.")
+    boolean singleAcknowledgements;
+
     LoadOptions toLoadOptions(boolean grid, int pledgeCount) {
         Transport selected = requireNonNullElse(transport, grid && !batch ? Transport.UNARY : Transport.STREAM);
         if (batch && selected != Transport.STREAM) {
@@ -99,6 +105,7 @@ final class SenderOptions {
                 Duration.ofSeconds(requireInRange("--drain-seconds", drainSeconds, 1, MAX_SECONDS)),
                 requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT),
                 readFeeds || acknowledgeEffects,
-                acknowledgeEffects);
+                acknowledgeEffects,
+                singleAcknowledgements);
     }
 }
