@@ -38,6 +38,8 @@ public final class PledgeTermsCodec {
                 || !terms.getReplaces().isEmpty()
                 || terms.getMinKw() != 0
                 || terms.getPricePerMwh() != 0
-                || terms.getStandby();
+                || terms.getStandby()
+                || terms.hasWindow()
+                || terms.hasGroup();
     }
 }

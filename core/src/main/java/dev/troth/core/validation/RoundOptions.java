@@ -7,8 +7,11 @@ import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WireSchema;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.ApiErrors;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a round that rules version 4 added, and the limits that they put on a pledge. */
@@ -65,6 +68,16 @@ public final class RoundOptions {
     /** Returns false if {@link #checkPledge} admits every pledge without {@code standby}. */
     public static boolean restrictsPledges(RoundTerms round) {
         return round.hasMaxPricePerMwh() || round.getMaxKw() != 0 || round.getZonesCount() > 0;
+    }
+
+    /** Returns those of a resource's {@code zones} that the {@code zone_limits} of {@code round} name, ascending. */
+    public static List<String> selectLimitedZones(RoundTerms round, Supplier<ResourceTerms> resource) {
+        return round.getZoneLimitsCount() == 0
+                ? List.of()
+                : resource.get().getZonesList().stream()
+                        .filter(zone -> round.getZoneLimitsList().stream()
+                                .anyMatch(limit -> limit.getZone().equals(zone)))
+                        .toList();
     }
 
     private static @Nullable String findProblem(

@@ -34,6 +34,7 @@ final class TermsChecks {
         checkRange("capacity_kw", terms.getCapacityKw(), terms.getScheduleCount() == 0 ? 1 : 0, maxCapacityKw);
         checkOptionalName("product", terms.getProduct());
         checkOptionalName("zone", terms.getZone());
+        checkAbsent("zones", terms.getZonesCount() > 0);
         checkNames("agents", terms.getAgentsList(), Limits.MAX_AGENTS_PER_RESOURCE);
 
         checkSize("schedule", terms.getScheduleCount(), Limits.MAX_SCHEDULE_STEPS, "steps");
@@ -59,6 +60,8 @@ final class TermsChecks {
 
     static void checkRound(RoundTerms terms) throws InvalidFieldException {
         checkNoUnknownField("terms", terms);
+        checkAbsent("intervals", terms.hasIntervals());
+        checkAbsent("zone_limits", terms.getZoneLimitsCount() > 0);
         checkRange("target_kw", terms.getTargetKw(), 1, Limits.MAX_TOTAL_KW);
         checkTime("deadline", terms.getDeadlineMillis());
         checkWindow("window", terms.getWindow(), Limits.MAX_WINDOW_MILLIS);
@@ -124,6 +127,8 @@ final class TermsChecks {
         checkNoUnknownField("terms", terms);
         checkOwnId("resource", terms.getResource(), organizationId);
         checkRange("kw", terms.getKw(), 1, Limits.MAX_PLEDGE_KW);
+        checkAbsent("window", terms.hasWindow());
+        checkAbsent("group", terms.hasGroup());
         if (terms.getMinKw() != 0) {
             checkRange("min_kw", terms.getMinKw(), 1, terms.getKw());
         }
@@ -140,6 +145,12 @@ final class TermsChecks {
         }
         if (terms.hasCondition()) {
             ConditionChecks.checkCondition(terms.getCondition());
+        }
+    }
+
+    private static void checkAbsent(String field, boolean isPresent) throws InvalidFieldException {
+        if (isPresent) {
+            throw new InvalidFieldException(field, "is not supported by this release");
         }
     }
 

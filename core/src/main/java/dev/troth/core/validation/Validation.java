@@ -56,6 +56,7 @@ public final class Validation {
             TermsChecks.checkPledge(offer.getName(), offer.getTerms(), senderId);
             checkName("product", offer.getProduct());
             checkOptionalName("zone", offer.getZone());
+            FieldChecks.checkNames("zones", offer.getZonesList(), Limits.MAX_ZONES_PER_ROUND);
         });
     }
 

@@ -76,7 +76,13 @@ class EscrowEventCodecTest {
                 assertThat(encode(output -> OfferCodec.writeFields(output, offer)))
                         .isEqualTo(offer.toByteString());
                 assertThat(encode(output -> OfferCodec.writeOffer(
-                                output, "home", pledge, offer.getProduct(), offer.getZone(), termsHash.toByteArray())))
+                                output,
+                                "home",
+                                pledge,
+                                offer.getProduct(),
+                                offer.getZone(),
+                                offer.getZonesList(),
+                                termsHash.toByteArray())))
                         .as("%s", offer)
                         .isEqualTo(StreamMessage.newBuilder()
                                 .setRoundName("r")

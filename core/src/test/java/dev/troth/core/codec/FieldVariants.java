@@ -9,7 +9,7 @@ import java.util.List;
 /** Generates messages from a schema, so that a test covers each field without naming it. */
 final class FieldVariants {
     /** The validation allows only ASCII in these. */
-    private static final List<String> IDENTIFIER_FIELDS = List.of("name", "resource", "product", "zone");
+    private static final List<String> IDENTIFIER_FIELDS = List.of("name", "resource", "product", "zone", "zones");
 
     /** Reaches the fields of a pledge's terms inside an event. */
     private static final int MAX_DEPTH = 3;
