@@ -91,6 +91,14 @@ public enum Mutation {
     LOST_DISKS_COUNTED,
     /** Agents are not told that their round has fallen below its target. */
     LOST_TARGET_NOT_NOTIFIED,
+    /** A lease request that a release has crossed still grants its meters at the owner. */
+    METER_ANSWER_CROSSES_RELEASE,
+    /** The registrar leases a meter that another resource holds. */
+    METER_LEASED_TWICE,
+    /** An owner admits a pledge outside its resource's leases. */
+    METER_LEASE_IGNORED,
+    /** An owner releases a meter that a pledge or a commitment still uses. */
+    METER_RELEASED_IN_USE,
     /** A call under max_kw waits for its owners, and probes none that has answered before. */
     NO_PROBE_BEFORE_CALL,
     /** A closing round probes an owner only if none has before. */
@@ -119,6 +127,12 @@ public enum Mutation {
     PRUNED_ENERGY_FORGOTTEN,
     /** The home keeps a recalled grant. */
     RECALL_IGNORED,
+    /** A change of the registry is accepted again. */
+    REGISTRY_CHANGE_REPLAYED,
+    /** A governance key counts once for each of its signatures. */
+    REGISTRY_SIGNER_COUNTED_TWICE,
+    /** A suspended member still pledges, and homes accept that. */
+    REGISTRY_SUSPENSION_IGNORED,
     /** Any replacement satisfies a condition that names a pledge. */
     REQUIRED_AMOUNT_IGNORED,
     /** The search may release an effect that every call of the target restores. */

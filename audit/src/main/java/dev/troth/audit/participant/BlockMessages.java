@@ -66,6 +66,7 @@ public final class BlockMessages {
                         DELIVERY_REPORT -> TO_HOME;
                 case ABANDONED -> ABANDONMENT;
                 case CONTROL,
+                        REGISTRY,
                         PROBE,
                         PROBE_ANSWER,
                         PARTICIPANT_RETIRED,

@@ -8,9 +8,11 @@ import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.OutcomeForwarding;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.escrow.ParticipationHost;
+import dev.troth.core.escrow.ResourceUsage;
 import dev.troth.core.escrow.Resources;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.registry.RegistryHost;
 import dev.troth.core.round.RoundHost;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.RowSource;
@@ -34,6 +36,7 @@ final class Actors {
     final Resources resources;
     final EscrowHost escrow;
     final OutcomeForwarding forwarding;
+    final RegistryHost registry;
 
     Actors(OrganizationRow organizationRow, MachineRow machineRow, StateReader store, EscrowLimits limits) {
         organizationId = organizationRow.getId().intern();
@@ -66,6 +69,7 @@ final class Actors {
                 Limits.MAX_OFFER_BYTES_PER_HOME,
                 machineRow,
                 participations::isCommonDeadline);
+        registry = new RegistryHost(organizationId, store, log, streams, organization, new ResourceUsage(resources));
         forwarding = new OutcomeForwarding(organizationId, log, streams, participations);
         escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
     }
@@ -74,6 +78,7 @@ final class Actors {
         return rounds.getAdmission().getChargedBytes()
                 + rounds.getWarnings().getChargedBytes()
                 + participations.getChargedBytes()
+                + registry.getChargedBytes()
                 + escrow.getChargedBytes();
     }
 
@@ -83,6 +88,7 @@ final class Actors {
 
     void captureChanges(long height, List<RowSource> sources) {
         organization.captureChanges(sources);
+        registry.captureChanges(height, sources);
         rounds.getTable().captureChanges(height, sources);
         rounds.getWarnings().captureChanges(sources);
         participations.captureChanges(height, sources);
@@ -93,5 +99,6 @@ final class Actors {
         rounds.getTable().evictStored(storedHeight, log.getTimeMillis(), maxRetainedBytes / 2);
         participations.evictStored(storedHeight, maxRetainedBytes / 2);
         escrow.evictStored(storedHeight);
+        registry.evictStored(storedHeight);
     }
 }

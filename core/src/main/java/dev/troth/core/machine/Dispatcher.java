@@ -22,6 +22,7 @@ import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.Command;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
@@ -94,6 +95,8 @@ final class Dispatcher {
     }
 
     void fireTimers() {
+        actors.registry.runPendingSteps(input.inbox.getFederation());
+        deliverLocalMessages();
         if (actors.organization.getRetirements().findRetiringId() != null) {
             if (actors.log.getRules().has(Feature.OUTCOME_FORWARDING)) {
                 actors.streams.recordRetirementEpochs(input.inbox);
@@ -188,6 +191,7 @@ final class Dispatcher {
 
     private void deliverMessage(PreparedInput.Message message) {
         switch (message.inbound()) {
+            case Inbound offer when message.defect() == null && RegistrySteps.tryRefuseOffer(actors, offer) -> {}
             case InboundMessage parsed when message.defect() != null -> rejectMessage(parsed, message.defect());
             case InboundMessage parsed -> deliverParsedMessage(parsed, message.entry());
             case FastPathPledgeMessage plain -> {
@@ -220,6 +224,9 @@ final class Dispatcher {
             } else if (message.getControl() == STREAM_CONTROL_CLOSE
                     && actors.log.getRules().has(Feature.RETIREMENT)) {
                 actors.organization.getRetirements().handleClose(inbound.sender());
+            } else if (message.hasRegistry()) {
+                actors.registry.handleMessage(
+                        inbound, input.inbox.getFederation().getId());
             } else if (message.hasAbandoned()) {
                 actors.escrow.handleAbandonment(inbound, inbound.sender().equals(actors.organizationId));
             } else if (message.hasLossReport()) {
@@ -296,10 +303,7 @@ final class Dispatcher {
                         command.getSubmitPledge(),
                         input.storedNames,
                         organization.getOrganizationIds(),
-                        homeId -> flow.checkOffer(
-                                homeId,
-                                caller.getSubject(),
-                                command.getSubmitPledge().getTerms()));
+                        homeId -> checkOffer(homeId, caller, command.getSubmitPledge()));
             case WITHDRAW_PLEDGE ->
                 actors.escrow.withdrawPledge(caller, command.getWithdrawPledge(), input.storedNames);
             case REPORT_DELIVERY ->
@@ -321,11 +325,7 @@ final class Dispatcher {
                         command.getDeleteResource().getIfVersion());
             case OPEN_ROUND ->
                 describeRound(
-                        actors.rounds.openRound(
-                                caller,
-                                command.getOpenRound(),
-                                organization.getOrganizationIds(),
-                                input.retiredRoundIds),
+                        RegistrySteps.openRound(actors, caller, command.getOpenRound(), input.retiredRoundIds),
                         Identifiers.join(
                                 actors.organizationId, command.getOpenRound().getName()));
             case CANCEL_ROUND ->
@@ -352,8 +352,14 @@ final class Dispatcher {
                         actors.forwarding.forwardOutcome(
                                 caller, command.getForwardOutcome(), input.inbox.getFederation()),
                         command.getForwardOutcome().getRoundId());
+            case REGISTRY -> actors.registry.executeCommand(caller, command.getRegistry(), input.inbox.getFederation());
             case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
         };
+    }
+
+    private @Nullable ApiError checkOffer(String homeId, Caller caller, SubmitPledgeRequest request) {
+        ApiError refusal = RegistrySteps.checkPledge(actors, homeId, request);
+        return refusal != null ? refusal : flow.checkOffer(homeId, caller.getSubject(), request.getTerms());
     }
 
     private CommandResult describeRound(@Nullable CommandResult refusal, String roundId) {

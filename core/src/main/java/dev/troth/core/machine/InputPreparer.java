@@ -132,6 +132,7 @@ final class InputPreparer {
                     FORWARDED_OUTCOME,
                     RETIREMENT_DECLINES,
                     ADMITTED,
+                    REGISTRY,
                     GRANT_REQUESTS,
                     CONTROL,
                     PROBE,
@@ -197,6 +198,10 @@ final class InputPreparer {
         }
         if (message.hasParticipantRetired() || message.hasAdmitted()) {
             return "an organization sends kind=" + message.getKindCase() + " only to itself";
+        }
+        if (message.hasRegistry()) {
+            ApiError error = Validation.validateRegistryMessage(message.getRegistry(), inbound.sender());
+            return error == null ? null : error.getMessage();
         }
         if (inbound.roundId().isEmpty() && !message.hasControl() && !message.hasProbe() && !message.hasProbeAnswer()) {
             return "round_name is not a valid name";

@@ -7,6 +7,7 @@ import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.ResourceViews;
 import dev.troth.core.view.PledgeListing;
 import dev.troth.core.view.PledgeView;
+import dev.troth.core.view.RegistryQueries;
 import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.RoundPriority;
 import dev.troth.core.view.RoundView;
@@ -100,6 +101,11 @@ final class Queries implements StateQueries {
                         command.getPutResource().getTerms());
             default -> false;
         };
+    }
+
+    @Override
+    public RegistryQueries getRegistry() {
+        return machine.getActors().registry.getQueries(machine.getTimeMillis());
     }
 
     @Override

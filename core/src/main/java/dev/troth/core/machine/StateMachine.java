@@ -169,7 +169,7 @@ public final class StateMachine {
 
     /** Returns the first of the timers that closing, settling and the streams need. */
     long getNextProtocolTimerMillis() {
-        if (actors.organization.getRetirements().findRetiringId() != null) {
+        if (actors.organization.getRetirements().findRetiringId() != null || actors.registry.hasQueuedRequests()) {
             return timeMillis;
         }
         long heartbeatMillis =

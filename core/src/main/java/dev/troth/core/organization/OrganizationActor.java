@@ -73,6 +73,7 @@ final class OrganizationActor extends Actor {
             case RETIREMENT_CHANGED ->
                 retirementsById.put(event.getRetirementChanged().getId(), event.getRetirementChanged());
             case OPERATOR_ACTION, COMMAND_REFUSED, INVALID_MESSAGE, RULES_ACTIVATED -> {}
+            case REGISTRY -> {} // The registry holds that part of the state.
             case KIND_NOT_SET -> throw new InvariantViolation("organization event without a kind");
         }
     }

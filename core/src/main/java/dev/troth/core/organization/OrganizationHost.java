@@ -28,6 +28,7 @@ import dev.troth.proto.Organization;
 import dev.troth.proto.OrganizationEvent;
 import dev.troth.proto.OrganizationRow;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.RegistryEvent;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TokenRow;
@@ -164,6 +165,17 @@ public final class OrganizationHost {
                 .setCaller(caller)
                 .setCommandRefused(
                         CommandRefused.newBuilder().setCommand(command).setRefusal(refusal)));
+    }
+
+    /** The caller applies {@code event} to the registry. */
+    public void recordRegistryEvent(@Nullable Caller caller, RegistryEvent event) {
+        OrganizationEvent.Builder wrapper = OrganizationEvent.newBuilder().setRegistry(event);
+        recordEvent(caller == null ? wrapper : wrapper.setCaller(caller));
+    }
+
+    /** Includes the members that the executing block has admitted, and the retired ones. */
+    public boolean isMember(String id) {
+        return actor.hasOrganizationId(id);
     }
 
     public void recordInvalidMessage(InboundMessage inbound, String reason) {

@@ -80,6 +80,11 @@ public final class Retirements {
         beginRetirement(OrganizationEvent.newBuilder(), peerId, "");
     }
 
+    /** Carries out a change of the registry. With its own id, this organization begins to leave. */
+    public void applyRegistryChange(String id, String reason) {
+        beginRetirement(OrganizationEvent.newBuilder(), id, reason);
+    }
+
     /** Returns the first peer for which a round may still wait, or null. */
     public @Nullable String findRetiringId() {
         for (Retirement retirement : actor.getRetirements()) {

@@ -87,12 +87,14 @@ public final class RoundAdmission {
         String newerField = RoundOptions.findNewerField(terms, rules);
         if (newerField != null) {
             List<String> olderIds = audience.getOrganizationIds().stream()
-                    .filter(id -> !streams.selectCommonRules(log.getRules(), List.of(id))
-                            .has(Feature.CONTINGENCIES))
+                    .filter(id ->
+                            RoundOptions.findNewerField(terms, streams.selectCommonRules(log.getRules(), List.of(id)))
+                                    != null)
                     .toList();
             return Refusals.refuse(
                     ERROR_CODE_INVALID_ARGUMENT,
-                    newerField + " needs rules version 4 in the whole audience; upgrade or leave out "
+                    newerField + " needs rules version " + RoundOptions.getRequiredVersion(terms)
+                            + " in the whole audience; upgrade or leave out "
                             + ViewText.truncate(String.join(", ", olderIds)));
         }
         List<String> outdatedIds = listOutdatedMembers(terms.getAudienceList());

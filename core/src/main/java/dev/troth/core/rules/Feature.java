@@ -218,6 +218,8 @@ public enum Feature {
     RETIRING_EPOCH_ENDS(5),
     /** A delivery report is refused once no message can reach the round's home. */
     REFUSED_UNSENDABLE_REPORTS(5),
+    /** A registrar orders the changes of members and leases meters, and an organization certifies its own CAs. */
+    REGISTRY(6),
     /** The admission of a member has a receipt. */
     ADMISSION_RECEIPTS(4),
     /** An admin's put with a stale version leaves an agent's limits in force only if it repeats the admin's last put. */

@@ -50,6 +50,15 @@ public enum Table {
     ACKNOWLEDGEMENT_TIMER(0x1D),
     VALIDITY_TIMER(0x1E),
     UNFORWARDED_OUTCOME(0x23),
+    REGISTRY(0x29),
+    REGISTRY_CHANGE(0x2B),
+    /** The id is empty for this organization's own requests, and an owner's id for the registrar's queue. */
+    METER_QUEUE(0x2C),
+    METER_COVERAGE(0x2D),
+    /** At the owner. The id is a resource's name, a slash and a meter's id. */
+    RESOURCE_METER(0x2E),
+    /** At the registrar. */
+    METER(0x2F),
 
     // Packed tables, which only a WriteOnceIndex writes.
     PLEDGE_NAME(0x30),

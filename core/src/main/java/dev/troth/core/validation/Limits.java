@@ -78,5 +78,10 @@ public final class Limits {
 
     public static final long MAX_DELIVERED_KWH = 1_000_000_000L;
 
+    public static final int MAX_GOVERNANCE_KEYS = 100;
+
+    /** The fold takes a few milliseconds for so many. */
+    public static final int MAX_METERS_PER_REQUEST = 1_000;
+
     private Limits() {}
 }

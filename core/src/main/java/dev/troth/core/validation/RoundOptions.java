@@ -20,7 +20,7 @@ public final class RoundOptions {
 
     /** Returns the JSON name of the first field of {@code terms} that {@code rules} lack, or null. */
     public static @Nullable String findNewerField(RoundTerms terms, Rules rules) {
-        if (rules.has(Feature.CONTINGENCIES)) {
+        if (rules == Rules.NEWEST) {
             return null;
         }
         return terms.getAllFields().keySet().stream()
@@ -28,6 +28,14 @@ public final class RoundOptions {
                 .map(field -> field.getName().replace("_millis", ""))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the first rules version that has every field of {@code terms}, or 0 if all have them. */
+    public static int getRequiredVersion(RoundTerms terms) {
+        return terms.getAllFields().keySet().stream()
+                .mapToInt(WireSchema::getFirstVersion)
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether the home reacts to a missing acknowledgement with more than a warning. */

@@ -19,6 +19,7 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.OperatorAction;
 import dev.troth.proto.Organization;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.RegistryMessage;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.RetireOrganizationRequest;
@@ -60,6 +61,11 @@ public final class Validation {
         });
     }
 
+    /** Validates a message of the registry from the organization {@code senderId}. */
+    public static @Nullable ApiError validateRegistryMessage(RegistryMessage message, String senderId) {
+        return runCheck(() -> RegistryChecks.checkMessage(message, senderId));
+    }
+
     private static void checkCommand(Command command, String organizationId) throws InvalidFieldException {
         switch (command.getKindCase()) {
             case SUBMIT_PLEDGE -> {
@@ -76,6 +82,7 @@ public final class Validation {
             case PUT_RESOURCE -> {
                 checkNoUnknownField("request", command.getPutResource());
                 checkName("name", command.getPutResource().getName());
+                checkSize("meter_ids", command.getPutResource().getMeterIdsCount(), 0, "entries in a logged put");
                 TermsChecks.checkResource(command.getPutResource().getTerms());
             }
             case DELETE_RESOURCE -> {
@@ -107,6 +114,7 @@ public final class Validation {
             case RECORD_OPERATOR_ACTION -> checkOperatorAction(command.getRecordOperatorAction());
             case RETIRE_ORGANIZATION -> checkRetirement(command.getRetireOrganization());
             case FORWARD_OUTCOME -> checkNoUnknownField("request", command.getForwardOutcome());
+            case REGISTRY -> RegistryChecks.checkCommand(command.getRegistry());
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");
         }
     }
@@ -177,7 +185,7 @@ public final class Validation {
         }
     }
 
-    private static void checkOrganization(Organization organization) throws InvalidFieldException {
+    static void checkOrganization(Organization organization) throws InvalidFieldException {
         checkNoUnknownField("request", organization);
         checkName("id", organization.getId());
         checkSize(

@@ -1,6 +1,7 @@
 package dev.troth.core.view;
 
 import dev.troth.proto.ApiError;
+import dev.troth.proto.MeterChange;
 import dev.troth.proto.Resource;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.Token;
@@ -23,6 +24,9 @@ public sealed interface CommandResult {
      */
     record OfResource(Resource resource, List<String> addedAgents, List<String> removedAgents, long reservedUntilMillis)
             implements CommandResult {}
+
+    /** @param pendingNumber of the request that the registrar has yet to answer, or 0 if the change is complete */
+    record OfMeters(MeterChange change, long pendingNumber) implements CommandResult {}
 
     record OfToken(Token token) implements CommandResult {}
 

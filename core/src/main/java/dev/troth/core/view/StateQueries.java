@@ -36,6 +36,8 @@ public interface StateQueries {
 
     boolean hasResource(String resourceId);
 
+    RegistryQueries getRegistry();
+
     /** Returns the location of the message that certifies the admission of a member, if there is one. */
     @Nullable
     MessageLocation findAdmission(String organizationId);

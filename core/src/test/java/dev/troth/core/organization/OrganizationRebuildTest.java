@@ -95,7 +95,7 @@ final class OrganizationRebuildTest {
             }
         }
         assertThat(EnumSet.complementOf(EnumSet.copyOf(loggedKinds)))
-                .containsExactlyInAnyOrder(KindCase.INVALID_MESSAGE, KindCase.KIND_NOT_SET);
+                .containsExactlyInAnyOrder(KindCase.INVALID_MESSAGE, KindCase.REGISTRY, KindCase.KIND_NOT_SET);
     }
 
     /** The log's head is the position of the last event, and no result of applying it. */

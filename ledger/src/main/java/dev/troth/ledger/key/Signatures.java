@@ -31,6 +31,7 @@ final class Signatures {
     /** A signed message starts with its context, so that no signature is valid for another kind of message. */
     static final ByteString HEADER_CONTEXT = ByteString.copyFromUtf8("troth.v1.BlockHeader\0");
 
+    static final ByteString REGISTRY_CHANGE_CONTEXT = ByteString.copyFromUtf8("troth.v1.RegistryChange\0");
     static final ByteString KEY_PROOF_CONTEXT = ByteString.copyFromUtf8("troth.v1.KeyProof\0");
 
     static final ByteString RELAY_GRANT_CONTEXT = ByteString.copyFromUtf8("troth.v1.RelayGrant\0");

@@ -2,6 +2,8 @@ package dev.troth.ledger.key;
 
 import com.google.protobuf.ByteString;
 import dev.troth.proto.DeclareDiskIntactRequest;
+import dev.troth.proto.GovernanceSignature;
+import dev.troth.proto.RegistryChange;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.ByteBuffer;
@@ -79,6 +81,22 @@ public final class SigningKey {
 
     public static boolean isValidRelayGrant(ByteString publicKey, ByteString grantBytes, ByteString signature) {
         return Signatures.isValid(publicKey, Signatures.RELAY_GRANT_CONTEXT.concat(grantBytes), signature);
+    }
+
+    /** Signs with a governance key. */
+    public synchronized GovernanceSignature signChange(RegistryChange change) {
+        return GovernanceSignature.newBuilder()
+                .setPublicKey(publicKey)
+                .setSignature(Signatures.sign(signer, encodeChange(change)))
+                .build();
+    }
+
+    public static boolean isValidChangeSignature(RegistryChange change, GovernanceSignature signature) {
+        return Signatures.isValid(signature.getPublicKey(), encodeChange(change), signature.getSignature());
+    }
+
+    private static ByteString encodeChange(RegistryChange change) {
+        return Signatures.REGISTRY_CHANGE_CONTEXT.concat(change.toByteString());
     }
 
     /** Signs the challenge of a {@code KeyProof}. */

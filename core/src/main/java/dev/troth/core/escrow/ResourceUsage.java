@@ -1,0 +1,46 @@
+package dev.troth.core.escrow;
+
+import dev.troth.core.validation.Limits;
+import dev.troth.proto.Window;
+
+/** Tells the registry until when a resource's meters are in use. */
+public final class ResourceUsage {
+    private final Resources resources;
+
+    public ResourceUsage(Resources resources) {
+        this.resources = resources;
+    }
+
+    /**
+     * Returns the earliest time, from {@code fromMillis} on, that no pledge, grant or commitment of the resource outlasts,
+     * and that is inside no energy budget's period. Another owner could spend the energy of such a period again.
+     */
+    public long findUsageEndMillis(String resourceId, long fromMillis) {
+        ResourceActor resource = resources.find(resourceId);
+        if (resource == null) {
+            return fromMillis;
+        }
+        Holdings holdings = resource.getHoldings();
+        long endMillis = findHoldingsEndMillis(holdings, fromMillis);
+        Window span = holdings.getCapacity().getConflictSpan(Windows.create(endMillis, endMillis + 1));
+        return span.getStartMillis() < endMillis ? span.getEndMillis() : endMillis;
+    }
+
+    private static long findHoldingsEndMillis(Holdings holdings, long fromMillis) {
+        long lowMillis = fromMillis;
+        long highMillis = isUsedAfter(holdings, fromMillis) ? Limits.MAX_TIME_MILLIS : fromMillis;
+        while (lowMillis < highMillis) {
+            long middleMillis = (lowMillis + highMillis) / 2;
+            if (isUsedAfter(holdings, middleMillis)) {
+                lowMillis = middleMillis + 1;
+            } else {
+                highMillis = middleMillis;
+            }
+        }
+        return highMillis;
+    }
+
+    private static boolean isUsedAfter(Holdings holdings, long millis) {
+        return holdings.overlaps(Windows.create(millis, Limits.MAX_TIME_MILLIS));
+    }
+}
