@@ -109,7 +109,9 @@ final class CheckpointWriter {
         if (write != null && write.checkpoint().getHeight() <= maxHeight) {
             delayedWrite = null;
             long startNanos = environment.getMonotonicNanos();
+            BlockStageEvent event = BlockStageEvent.beginStage("checkpoint");
             storeRows(write.checkpoint(), write.projectionChanges());
+            event.endStage(write.checkpoint().getHeight());
             jitter.recordWrite(write.checkpoint().getSourceCount(), environment.getMonotonicNanos() - startNanos);
         }
     }

@@ -186,13 +186,17 @@ final class ExecutionPipeline {
         timer.startStage(block.height(), StageTimer.Stage.EXECUTE);
         reserveCapacity(block.inputs().size());
         isAdmitting = false;
+        BlockStageEvent event = BlockStageEvent.beginStage("prepare");
         PreparedBlock prepared = executor.prepare(block.height(), block.inputs(), checkpoints.getStoredHeight());
+        event.endStage(block.height(), prepared.getBlock());
         stages.fold().execute(() -> executeBlock(block, prepared));
         stages.prepare().execute(this::admitBlocks);
     }
 
     private void executeBlock(CommittedBlock block, PreparedBlock prepared) {
+        BlockStageEvent event = BlockStageEvent.beginStage("fold");
         ExecutedBlock executed = executor.execute(prepared);
+        event.endStage(block.height());
         executedHeight = block.height();
 
         stages.seal().execute(() -> sealBlock(block, executed));
@@ -211,7 +215,9 @@ final class ExecutionPipeline {
     }
 
     private void sealBlock(CommittedBlock block, ExecutedBlock executed) {
+        BlockStageEvent event = BlockStageEvent.beginStage("seal");
         SealedBlock sealed = executor.seal(executed);
+        event.endStage(block.height());
         timer.startStage(block.height(), StageTimer.Stage.CERTIFY);
         beforeSigning.accept(sealed);
         Certificate certificate = block.certificate();

@@ -604,6 +604,7 @@ public final class Replica implements ReplicaService {
 
     private void publishBlock(SealedBlock sealed, Certificate certificate) {
         timer.endStage(sealed.getHeight());
+        BlockStageEvent event = BlockStageEvent.beginStage("publish");
         ChainState previousState = history.getChainState();
         ChainState state = sealed.getChainState();
         CertifiedBlock block = new CertifiedBlock(
@@ -637,6 +638,7 @@ public final class Replica implements ReplicaService {
         readiness.onPublished(block.height(), sealed.getBlock().getLeaderTerm());
         overdueEffects.onPublished(block.height());
         outcomeForwarder.onPublished(block.output().unforwardedOutcomes());
+        event.endStage(sealed.getHeight());
     }
 
     private void trustOrganizations(Federation admitted) {
