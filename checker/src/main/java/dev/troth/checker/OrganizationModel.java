@@ -8,6 +8,7 @@ import static dev.troth.checker.Check.WARNINGS;
 import static dev.troth.proto.StreamMessage.KindCase.APPLIED;
 import static dev.troth.proto.StreamMessage.KindCase.CONFIRMED;
 
+import dev.troth.ledger.event.OutcomeExpander;
 import dev.troth.proto.Event;
 import dev.troth.proto.InvalidMessage;
 import dev.troth.proto.ParticipationEvent;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
 
 /** Reads one organization's log, checks what can be checked from it alone, and keeps the facts for the other checks. */
 final class OrganizationModel {
+    private static final long MAX_HOLD_DELAY_MILLIS = 1_500;
+
     /** The messages received from one organization. */
     private record InboundStream(String sender, BitSet appliedSequences) {}
 
@@ -43,6 +46,7 @@ final class OrganizationModel {
     private final WarningDelayChecker warningDelays;
     private final Set<String> faultyIds;
     private final Violations violations;
+    private final OutcomeExpander expander;
     private final Map<Event.KindCase, Map<String, Long>> eventCountsByActor = new EnumMap<>(Event.KindCase.class);
     private final Map<String, InboundStream> inboundStreams = new HashMap<>();
     private final Map<String, Long> receivedCountsBySender = new HashMap<>();
@@ -54,6 +58,8 @@ final class OrganizationModel {
         this.log = log;
         this.faultyIds = faultyIds;
         this.violations = violations;
+        this.expander = new OutcomeExpander(
+                defect -> violations.add(Check.EFFECTS_MATCH_OUTCOME, "at %s, %s", log.organizationId, defect));
         this.retirements = new RetirementModel(id, violations);
         this.home = new HomeModel(id, violations);
         this.owners = new OwnerReachabilityChecker(log, home.probes, retirements, violations);
@@ -66,9 +72,9 @@ final class OrganizationModel {
     void apply(DecodedBlock block) {
         BlockContext context = new BlockContext(block, receivedCountsBySender, retirements);
         home.beginBlock(context);
-        List<Event> events = block.events();
+        block.events().forEach(this::checkEventSequence);
+        List<Event> events = expander.expandEvents(block.events());
         for (Event event : events) {
-            checkEventSequence(event);
             switch (event.getKindCase()) {
                 case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), context);
                 case ESCROW -> escrow.apply(event.getActorId(), event.getEscrow(), context);
@@ -112,6 +118,7 @@ final class OrganizationModel {
         }
         if (context.getVersion().includesVersion6()) {
             new ClosureChecker(this, context, violations).checkMessages(events);
+            checkDeferredHolds(block);
         }
     }
 
@@ -137,6 +144,19 @@ final class OrganizationModel {
         escrow.releaseRounds(roundIds);
         owners.scan.releaseFinalRounds();
         homes.scan.releaseFinalRounds();
+    }
+
+    private void checkDeferredHolds(DecodedBlock block) {
+        long outcomeMillis = expander.getOldestUnrepeatedMillis();
+        if (outcomeMillis <= block.header().getTimeMillis() - MAX_HOLD_DELAY_MILLIS
+                && block.events().stream().allMatch(event -> event.getEscrow().getOutcomeTimeMillis() == 0)) {
+            violations.add(
+                    Check.EFFECTS_MATCH_OUTCOME,
+                    "block %d of %s ended no hold, although an outcome deferred one at %d",
+                    block.header().getHeight(),
+                    id,
+                    outcomeMillis);
+        }
     }
 
     private void checkEventSequence(Event event) {

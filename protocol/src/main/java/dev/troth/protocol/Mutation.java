@@ -51,12 +51,16 @@ public enum Mutation {
     DAY_CONDITION_CHECKED_ONCE,
     /** A day's lower bound treats a required pledge under any_of as a link. */
     DAY_OPTIONAL_LINK_PRICED,
+    /** A decision reads a resource without ending its deferred holds. */
+    DECISION_READS_DEFERRED_HOLD,
     /** A decline before the outcome releases the capacity of a firm pledge. */
     DECLINED_CAPACITY_RELEASED,
     /** The granted kW of a declined pledge become free when the grant falls. */
     DECLINED_GRANT_RELEASED,
     /** A decline lowers the grant at once. */
     DECLINE_LOWERS_GRANT,
+    /** A restart counts a committed pledge whose hold is deferred both as held and as committed. */
+    DEFERRED_HOLD_RESTORED_AS_COMMITTED,
     /** A notice subtracts the declined pledges, but not those that rest on them. */
     DEPENDENTS_NOT_NOTIFIED,
     /** The state digest subtracts a row's stored value although a later checkpoint has replaced it. */
@@ -69,12 +73,16 @@ public enum Mutation {
     EVENT_TIME_NOT_HASHED,
     /** A round keeps closing after its window has ended. */
     FINALIZED_AFTER_WINDOW,
+    /** A grant ends with its first deferred hold, and the claim's other commitments follow later. */
+    GRANT_ENDS_BEFORE_ITS_HOLDS,
     /** A resource raises a grant to its share before the recalled rival has released it. */
     GRANT_IGNORES_RIVALS,
     /** The selection never drops a pledge that fits. */
     GREEDY_SELECTION,
     /** A replica that is copying the history takes a row that it lacks for absent. */
     HISTORY_NOT_READ,
+    /** An outcome defers the end of a hold although another round waits for its capacity. */
+    HOLD_DEFERRED_FOR_WAITER,
     /** An owner does not notice that the home of its effect is unreachable. */
     HOME_NOT_PROBED,
     /** An owner logs an unreachable home 30 s late. */
@@ -167,6 +175,8 @@ public enum Mutation {
     UNCOUNTED_RESERVED_ENERGY,
     /** An acknowledged effect is assured although its condition needs one that is not. */
     UNMET_CONDITION_ASSURED,
+    /** A resource's view shows a deferred hold as undecided. */
+    VIEW_COUNTS_DEFERRED_HOLD,
     /** A starting replica trusts its disk, and votes without the recovery handshake. */
     VOTE_AFTER_DISK_LOSS,
     /** A round waits for all of its claims after grace. */

@@ -8,6 +8,7 @@ import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.ledger.event.OutcomeExpander;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Escrow;
@@ -105,6 +106,8 @@ public final class OrganizationLog {
     private final Map<String, ResourceCommitments> resources = new HashMap<>();
 
     private final ProbeLog probes = new ProbeLog();
+    private final OutcomeExpander expander = new OutcomeExpander(
+            defect -> violations.add(new Violation(Promise.ATOMIC_EFFECTS, "at " + organizationId + ", " + defect)));
 
     /** The rounds with a cancellation whose notice is not due yet. */
     private final Set<HomeRound> roundsAwaitingNotice = new HashSet<>();
@@ -115,7 +118,7 @@ public final class OrganizationLog {
     }
 
     void addBlock(SealedBlock block, List<Event> events) {
-        for (Event event : events) {
+        for (Event event : expander.expandEvents(events)) {
             addEvent(event);
             if (event.getOrganization().hasRetirementChanged()) {
                 addRetirement(event.getOrganization().getRetirementChanged(), block);

@@ -120,7 +120,12 @@ record EventIndexer(Database database, PledgeRows pledges, String organizationId
                                         formatEnum(event.getResolved().getDisposition()),
                                 Column.COMMITTED_KW, event.getResolved().getCommittedKw()));
             case ABANDONED -> markAbandoned(id);
-            case EFFECT_ISSUED -> pledges.update(id, Map.of(Column.ISSUED_AT_MILLIS, timeMillis));
+            case EFFECT_ISSUED ->
+                pledges.update(
+                        id,
+                        Map.of(
+                                Column.ISSUED_AT_MILLIS,
+                                event.getOutcomeTimeMillis() == 0 ? timeMillis : event.getOutcomeTimeMillis()));
             case CONDITION_LOST -> pledges.update(id, Map.of(Column.CONDITION_LOST_AT_MILLIS, timeMillis));
             case EFFECT_RESPONDED -> applyResponse(id, event.getEffectResponded(), timeMillis);
             case DELIVERY_REPORTED ->

@@ -17,6 +17,12 @@ import java.time.Instant;
 public final class Refusals {
     private Refusals() {}
 
+    public static ApiError createDeferredHoldsError(String resourceId) {
+        return ApiErrors.create(
+                ErrorCode.ERROR_CODE_OVERLOADED,
+                "resource " + resourceId + " is still recording a burst of outcomes; retry after a backoff");
+    }
+
     public static CommandResult refuse(ErrorCode code, String message) {
         return new CommandResult.Refused(ApiErrors.create(code, message));
     }

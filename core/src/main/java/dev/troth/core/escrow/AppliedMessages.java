@@ -85,7 +85,7 @@ final class AppliedMessages {
     private static boolean canPostpone(Answer answer) {
         Participation round = answer.round();
         return round.getRules().has(Feature.POSTPONED_APPLIED)
-                && round.isRetired()
+                && !round.awaitsHome()
                 && !answer.event().getHasDeferredEffects()
                 && round.getTerms().getStandbyKw() == 0
                 && answer.timeMillis() + DELAY_MILLIS < round.getWindow().getStartMillis();

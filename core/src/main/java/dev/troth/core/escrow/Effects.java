@@ -33,6 +33,8 @@ final class Effects {
     private final List<PledgeChange> changes = new ArrayList<>();
     private @Nullable LostConditions withheld;
     private boolean hasHomeNotice;
+    /** Null unless {@link #deferResolutions} was called. */
+    private @Nullable BitSet issuedIndexes;
     /** The kW that still hold after the changes so far, whatever the home derives from them. */
     private long minRemainingKw;
     /** The total that the current message reports, which a call can put below {@link #remainingKw}. */
@@ -99,6 +101,12 @@ final class Effects {
     void limitRemainingKw(long reportedKw) {
         this.reportedKw = reportedKw;
         minRemainingKw = Math.max(0, reportedKw - round.getUncertainKw());
+    }
+
+    /** Keeps the resolutions and the issued effects out of the changes. The result gets the indexes of the latter's pledges. */
+    BitSet deferResolutions() {
+        issuedIndexes = new BitSet(round.getPledges().getOfferedCount());
+        return issuedIndexes;
     }
 
     void addResolution(OwnPledge pledge, PledgeEvent.Resolved resolution, BlockContext block) {
@@ -267,6 +275,10 @@ final class Effects {
     }
 
     void addEvent(OwnPledge pledge, PledgeEvent event) {
-        changes.add(new PledgeChange(pledge, event));
+        if (issuedIndexes != null && event instanceof PledgeEvent.Issued) {
+            issuedIndexes.set(pledge.getIndex());
+        } else if (issuedIndexes == null || !(event instanceof PledgeEvent.Resolved)) {
+            changes.add(new PledgeChange(pledge, event));
+        }
     }
 }

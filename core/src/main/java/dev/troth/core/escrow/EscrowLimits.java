@@ -26,8 +26,15 @@ public record EscrowLimits(
         int minCommonDeadlineRoundCount,
         int maxImmediateAppliedCount,
         long maxRetiredRowBytes) {
+    private static final int HOLDS_PER_APPLIED = 4;
+
     public static final EscrowLimits DEFAULT =
             new EscrowLimits(512L << 20, 1L << 30, 128L << 20, 20_000, 5_000, 100_000, 20_000, 256, 32, 64L << 20);
+
+    /** Returns the number of pledges whose holds the outcomes of a block without input end at once. */
+    int getMaxImmediateHoldCount() {
+        return HOLDS_PER_APPLIED * maxImmediateAppliedCount;
+    }
 
     public EscrowLimits withBurstThresholds(int commonDeadlineRoundCount, int immediateAppliedCount) {
         return new EscrowLimits(

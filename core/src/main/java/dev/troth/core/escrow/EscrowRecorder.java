@@ -44,6 +44,7 @@ final class EscrowRecorder {
     private final PledgeIndexes indexes;
     private final EscrowMessages messages;
     private final LockScheduler locks;
+    private final DeferredHolds holds;
 
     /** The rounds in which this block's commands declined a committed pledge. Each is solved once, at the block's end. */
     private final Set<Participation> declinedRounds = new LinkedHashSet<>();
@@ -71,6 +72,7 @@ final class EscrowRecorder {
                 this::recordReport);
         restorePledges(liveRounds);
         liveRounds.forEach(this::restoreCharges);
+        holds = new DeferredHolds(resources, new HoldRecorder(), liveRounds);
     }
 
     void restoreGrant(GrantRow row) {
@@ -78,6 +80,10 @@ final class EscrowRecorder {
         resource.restoreGrant(
                 Objects.requireNonNull(rounds.find(row.getRoundId())).getPledges(), row);
         locks.scheduleTimer(resource);
+    }
+
+    DeferredHolds getHolds() {
+        return holds;
     }
 
     EscrowMessages getMessages() {
@@ -144,6 +150,12 @@ final class EscrowRecorder {
         boolean wasWarningOutdated = round.isWarningOutdated();
         boolean appliesOutcome = false;
         boolean hasAbandonmentWithoutOutcome = false;
+        DeferredOutcome deferred = decision.deferred();
+        List<GrantChange> grantChanges = decision.grantChanges();
+        if (deferred != null) {
+            grantChanges = DeferredHolds.listUrgentChanges(round.getPledges(), grantChanges);
+            recordGrantChanges(round, grantChanges);
+        }
         for (ParticipationEvent event : decision.participationEvents()) {
             appliesOutcome |= event.hasOutcomeApplied();
             hasAbandonmentWithoutOutcome |= event.getWithoutOutcome();
@@ -159,13 +171,11 @@ final class EscrowRecorder {
             });
         }
         messages.sendDeclines(round, delayedDeclines);
-        for (GrantChange change : decision.grantChanges()) {
-            recordGrantEvent(change.resource(), round.getPledges(), change.event());
-            resources.updateIndexes(change.resource());
-            locks.requestPass(change.resource(), round.getWindow(), log.getTimeMillis());
-            if (change.event().hasGrantRequested()) {
-                locks.addRequestAllowance();
-            }
+        if (deferred == null) {
+            recordGrantChanges(round, grantChanges);
+        } else {
+            issueEffects(round, deferred);
+            holds.addRound(round, deferred, grantChanges);
         }
         recordChanges(round, decision.pledgeChanges());
         if (decision.participationEvents().isEmpty()
@@ -188,6 +198,33 @@ final class EscrowRecorder {
         }
     }
 
+    private void recordGrantChanges(Participation round, List<GrantChange> changes) {
+        for (GrantChange change : changes) {
+            recordGrantEvent(change.resource(), round.getPledges(), change.event());
+            resources.updateIndexes(change.resource());
+            locks.requestPass(change.resource(), round.getWindow(), log.getTimeMillis());
+            if (change.event().hasGrantRequested()) {
+                locks.addRequestAllowance();
+            }
+        }
+    }
+
+    private void issueEffects(Participation round, DeferredOutcome outcome) {
+        round.getPledges().applyDeferredOutcome(outcome);
+        boolean hasCommitment = false;
+        for (int position = 0; position < outcome.pledges().size(); position++) {
+            OwnPledge pledge = outcome.pledges().get(position);
+            long committedKw = outcome.resolutions().get(position).committedKw();
+            hasCommitment |= committedKw > 0;
+            if (pledge.isEffectIssued()) {
+                addEffect(round, pledge, committedKw, outcome.late());
+            }
+        }
+        if (hasCommitment) {
+            participations.getDeliveryEnd().addWindow(round.getWindow());
+        }
+    }
+
     /** Records declines of committed pledges that no command caused. */
     void recordDeclines(Participation round, List<PledgeChange> changes) {
         recordChanges(round, changes);
@@ -205,7 +242,8 @@ final class EscrowRecorder {
     void recordLockChanges() {
         locks.runDuePasses(
                 new BlockContext(log.getTimeMillis(), log.getRules()),
-                round -> messages.selectCommonRules(round, log.getRules()).has(Feature.VOTE_RETRIES));
+                round -> messages.selectCommonRules(round, log.getRules()).has(Feature.VOTE_RETRIES),
+                holds);
         messages.sendVotes();
         messages.sendGrantReports();
     }
@@ -307,6 +345,7 @@ final class EscrowRecorder {
     }
 
     private void recordEvent(Participation round, OwnPledge pledge, PledgeEvent event) {
+        holds.endHold(round, pledge);
         ResourceActor resource = resources.getOwner(pledge);
         LockState previousState = pledge.getLockState();
         boolean wasStandby = pledge.isStandby();
@@ -432,7 +471,7 @@ final class EscrowRecorder {
     private void restoreCharges(Participation round) {
         for (OwnPledge pledge : round.getPledges().listPledges()) {
             resources.getMemory().chargePledge(resources.getOwner(pledge), pledge);
-            if (pledge.isPending() || (pledge.wasAccepted() && round.getOutcome() == null)) {
+            if (pledge.isPending() || (pledge.wasAccepted() && round.getOutcome() == null) || pledge.isHoldDeferred()) {
                 addSubjectUsage(round, pledge, 1);
             }
         }
@@ -469,6 +508,42 @@ final class EscrowRecorder {
                 .forEach(pledges ->
                         pledges.sort(Comparator.comparingLong(pledge -> pledge.get(PledgeField.RECORDED_SEQUENCE))));
         return pledgesByResource;
+    }
+
+    private final class HoldRecorder implements DeferredHolds.Recorder {
+        @Override
+        public void recordGrantEnd(Participation round, ResourceActor resource, EscrowEvent event) {
+            recordGrantChanges(round, List.of(new GrantChange(resource, event)));
+        }
+
+        @Override
+        public void recordHoldEnd(Participation round, ResourceActor resource, OwnPledge pledge) {
+            PledgeEvent.Resolved resolution = pledge.describeResolution();
+            long sequence = appendRepeated(round, resource, pledge, resolution);
+            if (pledge.isEffectIssued()) {
+                appendRepeated(
+                        round, resource, pledge, new PledgeEvent.Issued(resolution.committedKw(), pledge.isLate()));
+            }
+            if (resources.applyEvent(resource, pledge, resolution, sequence, log.getHeight(), log.getRules())) {
+                resources.updateIndexes(resource);
+            }
+            locks.requestPass(resource, pledge.getWindow(), log.getTimeMillis());
+            rounds.markChanged(round);
+            addSubjectUsage(round, pledge, -1);
+            releaseIfRetired(round);
+        }
+
+        @Override
+        public Participation getRound(RoundPledges pledges) {
+            return Objects.requireNonNull(rounds.find(pledges.getId()));
+        }
+
+        private long appendRepeated(Participation round, ResourceActor resource, OwnPledge pledge, PledgeEvent event) {
+            return appendEvent(resource, fields -> {
+                EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event);
+                fields.writeLong(EscrowEvent.OUTCOME_TIME_MILLIS_FIELD_NUMBER, round.getHoldsDeferredAtMillis());
+            });
+        }
     }
 
     private void releaseCharges(Participation round, OwnPledge abandoned) {

@@ -65,10 +65,7 @@ final class LockScheduler {
 
     /** As above, after an event that changes only what {@code window} has. */
     void requestPass(ResourceActor resource, Window window, long nowMillis) {
-        Holdings holdings = resource.getHoldings();
-        if (!resource.hasGrants()
-                || resource.hasLockRequests()
-                || holdings.getGrants().dependsOn(window, holdings.getCapacity())) {
+        if (!resource.hasGrants() || resource.awaitsCapacity(window)) {
             requestPass(resource, nowMillis);
         } else {
             scheduleTimer(resource);
@@ -91,7 +88,7 @@ final class LockScheduler {
     }
 
     /** @param canRetry whether a round's home can ask again after a TAKEN vote */
-    void runDuePasses(BlockContext block, Predicate<RoundPledges> canRetry) {
+    void runDuePasses(BlockContext block, Predicate<RoundPledges> canRetry, DeferredHolds holds) {
         long nowMillis = block.timeMillis();
         boolean countsTakerVisits = block.rules().has(Feature.ESCROW_LIMITS);
         boolean boundsVotes = block.rules().has(Feature.BOUNDED_VOTE_BYTES);
@@ -99,6 +96,7 @@ final class LockScheduler {
         while (remainingWork > 0
                 && !(boundsVotes && answerBytes >= MAX_ANSWER_BYTES)
                 && (resource = timers.pollDue(nowMillis)) != null) {
+            holds.endHoldsBeforePass(resource);
             boolean complete = true;
             long visitCount = 0;
             long repeatMillis = TimerQueue.NEVER;

@@ -5,12 +5,21 @@ import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.proto.ParticipationEvent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The events for one message from a round's home. Those of the participation are recorded first, then the grants'. */
 record MessageDecision(
         List<ParticipationEvent> participationEvents,
         List<GrantChange> grantChanges,
-        List<PledgeChange> pledgeChanges) {
+        List<PledgeChange> pledgeChanges,
+        @Nullable DeferredOutcome deferred) {
+    MessageDecision(
+            List<ParticipationEvent> participationEvents,
+            List<GrantChange> grantChanges,
+            List<PledgeChange> pledgeChanges) {
+        this(participationEvents, grantChanges, pledgeChanges, null);
+    }
+
     MessageDecision(List<ParticipationEvent> participationEvents, List<PledgeChange> pledgeChanges) {
         this(participationEvents, List.of(), pledgeChanges);
     }
@@ -24,12 +33,22 @@ record MessageDecision(
     }
 
     boolean commitsOrRetainsPledge() {
+        for (int position = 0;
+                deferred != null && position < deferred.resolutions().size();
+                position++) {
+            if (commitsOrRetains(deferred.resolutions().get(position))) {
+                return true;
+            }
+        }
         for (PledgeChange change : pledgeChanges) {
-            if (change.event() instanceof PledgeEvent.Resolved resolved
-                    && (resolved.committedKw() > 0 || resolved.disposition() == DISPOSITION_STANDBY)) {
+            if (change.event() instanceof PledgeEvent.Resolved resolved && commitsOrRetains(resolved)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean commitsOrRetains(PledgeEvent.Resolved resolution) {
+        return resolution.committedKw() > 0 || resolution.disposition() == DISPOSITION_STANDBY;
     }
 }

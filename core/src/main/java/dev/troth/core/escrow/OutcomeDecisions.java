@@ -8,13 +8,16 @@ import dev.troth.core.owner.effect.OwnOutcome;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.validation.Limits;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the events for a round's outcome, whether it arrives in messages of its own or in a closure. */
 final class OutcomeDecisions {
@@ -50,13 +53,14 @@ final class OutcomeDecisions {
         checkLogHash(round, outcome.getLogHash(), !numbers.isEmpty());
         List<OwnPledge> pledges =
                 numbers.isEmpty() ? List.of() : HomeMessages.findPledges(round, numbers, _ -> true, "");
-        return decideOutcome(round, inbound, OwnOutcome.fromMessage(outcome), pledges, List.of(), block);
+        return decideOutcome(round, inbound, OwnOutcome.fromMessage(outcome), pledges, List.of(), null, block);
     }
 
     /**
      * @param pledges those that {@code outcome} lists
      * @param inputEvents results of {@link #decideConditionalKw} and {@link #decideConditionInputs} that the round has not
      *     applied, and that precede the outcome's events
+     * @param deferredEntry the entry of {@code outcome} if the holds end later, and otherwise null
      */
     static MessageDecision decideOutcome(
             Participation round,
@@ -64,6 +68,7 @@ final class OutcomeDecisions {
             OwnOutcome outcome,
             List<OwnPledge> pledges,
             List<ParticipationEvent> inputEvents,
+            @Nullable ClosureEntry deferredEntry,
             BlockContext block)
             throws InvalidMessageException {
         OutcomeSummary summary = outcome.summary();
@@ -85,18 +90,25 @@ final class OutcomeDecisions {
             effects.withholdLostEffects(
                     pledges, position -> resolutions.get(position).committedKw(), summary.getCommittedKw(), inputs);
         }
+        BitSet issuedIndexes = deferredEntry == null ? null : effects.deferResolutions();
         for (int index = 0; index < pledges.size(); index++) {
             effects.addResolution(pledges.get(index), resolutions.get(index), block);
         }
         List<ParticipationEvent> events = new ArrayList<>(inputEvents.size() + 1);
         events.addAll(inputEvents);
-        events.add(HomeMessages.createEvent(cause)
+        ParticipationEvent.Builder applied = HomeMessages.createEvent(cause)
                 .setOutcomeApplied(summary)
                 .setHasDeferredEffects(outcome.hasDeferredEffects())
                 .setRetainsConditionInputs(block.rules().has(Feature.LOSS_REPORTS) && inputs.getSerializedSize() > 0)
-                .setLogHash(outcome.logHash())
-                .build());
-        return new MessageDecision(events, grantChanges, effects.getChanges());
+                .setLogHash(outcome.logHash());
+        DeferredOutcome deferred = null;
+        if (deferredEntry != null && issuedIndexes != null) {
+            boolean late = block.timeMillis() > round.getWindow().getStartMillis();
+            deferred = new DeferredOutcome(pledges, resolutions, issuedIndexes, late);
+            applied.setDeferredHolds(deferred.toProto(deferredEntry, block.timeMillis()));
+        }
+        events.add(applied.build());
+        return new MessageDecision(events, grantChanges, effects.getChanges(), deferred);
     }
 
     static void checkLogHash(Participation round, ByteString logHash, boolean hasPledges)

@@ -196,11 +196,16 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
         return isWithdrawalPending() || isSet(PledgeField.REPLACEMENT_PENDING);
     }
 
+    /** Returns whether the pledge has its disposition, but its resource still counts it as undecided. */
+    final boolean isHoldDeferred() {
+        return isSet(PledgeField.HOLD_DEFERRED);
+    }
+
     final boolean isEffectIssued() {
         return isSet(PledgeField.EFFECT_ISSUED);
     }
 
-    /** Returns whether the pledge can still be committed. */
+    /** Returns whether the pledge can still be committed, as far as its resource knows. */
     final boolean isLive() {
         return (getHeldKw() > 0 || isPending()) && !hasLockState(LockState.LOCK_STATE_TAKEN_VALUE);
     }

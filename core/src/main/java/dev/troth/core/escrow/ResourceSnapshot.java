@@ -12,6 +12,7 @@ import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,20 +68,21 @@ final class ResourceSnapshot implements ResourceView {
     private final long blockMillis;
     private final int entryCount;
     private final long lastEventHeight;
+    private final boolean hasDeferredHolds;
 
     ResourceSnapshot(ResourceActor resource, long nowMillis, Rules rules) {
         Holdings holdings = resource.getHoldings();
         summary = ResourceViews.summarize(resource);
         limits = holdings.getLimits();
         prunedEnergy = listPrunedEnergy(holdings, rules);
-        reservations = holdings.getReservations().stream()
-                .map(reservation -> new Reserved(reservation.window, reservation.committedKw, reservation.firmKw))
-                .toList();
+        DeferredReleases releases = new DeferredReleases(resource);
+        reservations = listReservations(holdings, releases);
         claims = holdings.getClaims().getWindows().stream()
                 .map(ResourceSnapshot::copyClaims)
+                .filter(claimed -> !claimed.heldKwByClaim.isEmpty())
                 .toList();
         for (Grant grant : holdings.getGrants().listByPriority()) {
-            if (grant.getHeldKw() > 0) {
+            if (grant.getHeldKw() > 0 && !grant.round.hasDeferredHolds()) {
                 grantedKwByWindow.merge(grant.getWindow(), grant.getHeldKw(), Long::sum);
             }
         }
@@ -88,16 +90,22 @@ final class ResourceSnapshot implements ResourceView {
                 + grantedKwByWindow.size()
                 + holdings.getSharedPledgeCount()
                 + limits.countEntries();
-        holders = listHolders(holdings, nowMillis);
+        holders = releases.addCommitments(listHolders(holdings, nowMillis));
         blockMillis = nowMillis;
         this.rules = rules;
         prunedUntilMillis = holdings.getPruning().getPrunedUntilMillis();
         lastEventHeight = resource.getLastHeight();
+        hasDeferredHolds = resource.deferredHoldCount > 0;
     }
 
     @Override
     public boolean isLarge() {
         return entryCount > MAX_SMALL_ENTRY_COUNT;
+    }
+
+    @Override
+    public boolean hasDeferredHolds() {
+        return hasDeferredHolds;
     }
 
     @Override
@@ -188,9 +196,41 @@ final class ResourceSnapshot implements ResourceView {
                 .toList();
     }
 
+    private static List<Reserved> listReservations(Holdings holdings, DeferredReleases releases) {
+        Map<Window, DeferredReleases.Amounts> changes = new TreeMap<>(Windows.BY_END);
+        if (!Mutation.VIEW_COUNTS_DEFERRED_HOLD.isActive()) {
+            changes.putAll(releases.getAmountsByWindow());
+        }
+        List<Reserved> reserved = new ArrayList<>();
+        for (Reservation reservation : holdings.getReservations()) {
+            DeferredReleases.Amounts change = changes.remove(reservation.window);
+            long committedKw = reservation.committedKw + (change == null ? 0 : change.committedKw());
+            long firmKw = reservation.firmKw + (change == null ? 0 : change.firmKw());
+            if (change == null || committedKw + firmKw > 0) {
+                reserved.add(new Reserved(reservation.window, committedKw, firmKw));
+            }
+        }
+        changes.forEach((window, change) -> {
+            if (change.committedKw() + change.firmKw() > 0) {
+                reserved.add(new Reserved(window, change.committedKw(), change.firmKw()));
+            }
+        });
+        return reserved;
+    }
+
     private static Claimed copyClaims(WindowClaims claimed) {
         List<long[]> heldKwByClaim = new ArrayList<>();
-        claimed.listLargestFirst().forEach(claim -> heldKwByClaim.add(claim.listHeldKw()));
+        for (SharedClaim claim : claimed.listLargestFirst()) {
+            long[] heldKw = claim.round.hasDeferredHolds()
+                    ? claim.streamPledges()
+                            .filter(pledge -> !pledge.isHoldDeferred())
+                            .mapToLong(OwnPledge::getHeldKw)
+                            .toArray()
+                    : claim.listHeldKw();
+            if (heldKw.length > 0) {
+                heldKwByClaim.add(heldKw);
+            }
+        }
         return new Claimed(claimed.getWindow(), claimed.lockedKw, heldKwByClaim);
     }
 
@@ -259,6 +299,7 @@ final class ResourceSnapshot implements ResourceView {
                 holdings.getReservations().stream()
                         .filter(Reservation::hasPledges)
                         .flatMap(Reservation::streamPledges)
+                        .filter(pledge -> !DeferredReleases.isReleased(pledge))
                         .map(pledge -> describeHolder(pledge, /* isLocked= */ false))
                         .limit(MAX_COPIED_HOLDER_COUNT),
                 holdings.getClaims().getWindows().stream()
@@ -281,9 +322,11 @@ final class ResourceSnapshot implements ResourceView {
     /** The home chooses among the pledges of a partial grant. The view shows the earliest that fit as locked. */
     private static List<EscrowHolder> describeClaim(SharedClaim claim, @Nullable Grant grant) {
         List<EscrowHolder> holders = new ArrayList<>();
-        long remainingKw = grant == null ? 0 : grant.getGrantedKw();
-        for (OwnPledge pledge :
-                claim.streamPledges().limit(MAX_COPIED_HOLDER_COUNT).toList()) {
+        long remainingKw = grant == null || claim.round.hasDeferredHolds() ? 0 : grant.getGrantedKw();
+        for (OwnPledge pledge : claim.streamPledges()
+                .filter(live -> !DeferredReleases.isReleased(live))
+                .limit(MAX_COPIED_HOLDER_COUNT)
+                .toList()) {
             boolean isGranted = !pledge.isPending() && pledge.getHeldKw() <= remainingKw;
             remainingKw -= isGranted ? pledge.getHeldKw() : 0;
             holders.add(describeHolder(pledge, isGranted || pledge.isLocked()));

@@ -45,12 +45,17 @@ final class RoundPledges extends PledgePages {
     private int answeredCount;
     private int unfinishedCount;
     private int liveCount;
+    private int deferredHoldCount;
+    private int endedGrantCount;
 
     /** Null while there is none. Each is part of its resource's state. */
     private @Nullable List<Grant> grants;
 
     // Maintained by EscrowMemory.
     long chargedBytes;
+
+    // Maintained by DeferredHolds. No earlier pledge has a deferred hold.
+    int nextHoldIndex;
 
     // Maintained by PledgeLinks.
     int linkSlot;
@@ -87,6 +92,7 @@ final class RoundPledges extends PledgePages {
         for (OwnPledge pledge : listPledges()) {
             unfinishedCount += pledge.isFinished() ? 0 : 1;
             liveCount += pledge.isLive() ? 1 : 0;
+            deferredHoldCount += pledge.isHoldDeferred() ? 1 : 0;
 
             if (pledge.isPending()) {
                 answeredCount--;
@@ -117,6 +123,31 @@ final class RoundPledges extends PledgePages {
                 pledge.page.set(pledge.slot, PledgeField.NUMBER, lastNumber);
             }
         }
+    }
+
+    /** Applies the pledges' part of an {@code outcome_applied} event. No resource changes. */
+    void applyDeferredOutcome(DeferredOutcome outcome) {
+        for (int position = 0; position < outcome.pledges().size(); position++) {
+            OwnPledge pledge = outcome.pledges().get(position);
+            pledge.applyDeferredOutcome(
+                    outcome.resolutions().get(position),
+                    outcome.issuedIndexes().get(pledge.getIndex()),
+                    outcome.late());
+            unfinishedCount -= pledge.isFinished() ? 1 : 0;
+        }
+        deferredHoldCount = outcome.pledges().size();
+    }
+
+    void removeDeferredHold() {
+        deferredHoldCount--;
+    }
+
+    int getDeferredHoldCount() {
+        return deferredHoldCount;
+    }
+
+    boolean hasDeferredHolds() {
+        return deferredHoldCount > 0;
     }
 
     OwnPledge getPledge(int index) {
@@ -205,9 +236,11 @@ final class RoundPledges extends PledgePages {
         return grants != null;
     }
 
-    /** The outcome ends all grants at once. */
-    void clearGrants() {
-        grants = null;
+    /** Only the outcome ends grants, so the list keeps the ended ones until the last has ended. */
+    void countEndedGrant() {
+        if (grants != null && ++endedGrantCount == grants.size()) {
+            grants = null;
+        }
     }
 
     String getResourceId(int resourceNumber) {

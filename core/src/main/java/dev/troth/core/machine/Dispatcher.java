@@ -58,6 +58,7 @@ final class Dispatcher {
     }
 
     void deliverMessages() {
+        actors.escrow.beginBlock(input.countOffersAndCommands());
         for (PreparedInput.Messages delivery : input.deliveries) {
             actors.streams.recordReceived(
                     delivery.delivery(),
@@ -104,6 +105,7 @@ final class Dispatcher {
             RetirementSteps.endWaits(actors, input.getTimerWork());
             deliverLocalMessages();
         }
+        actors.escrow.endDueHolds(input.getTimerWork());
         actors.escrow.declineDueEffects(StateMachine.DEFAULT_TIMER_WORK);
         actors.escrow.expireAcknowledgements(StateMachine.DEFAULT_TIMER_WORK);
         exchangeLocalMessages();

@@ -48,7 +48,8 @@ final class RetirementSteps {
                     .toList();
             for (Participation round : actors.participations
                     .getTable()
-                    .listLive(live -> live.getHomeId().equals(retiringId))) {
+                    .listLive(live ->
+                            live.getHomeId().equals(retiringId) && (live.getOutcome() == null || live.awaitsHome()))) {
                 if (work >= workLimit) {
                     return;
                 }

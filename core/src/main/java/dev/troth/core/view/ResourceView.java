@@ -22,6 +22,9 @@ public interface ResourceView {
     /** As {@link #computeFreeKw}, for a round's only shared pledge. */
     long computeFreeSharedKw(Window window);
 
+    /** Returns whether the resource's log has yet to repeat an outcome. The amounts include that outcome already. */
+    boolean hasDeferredHolds();
+
     /** Returns the height of the block that has the resource's last event. */
     long getLastEventHeight();
 }

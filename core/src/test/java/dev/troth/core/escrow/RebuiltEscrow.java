@@ -11,15 +11,19 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
+import dev.troth.core.view.ResourceView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.Protobufs;
 import dev.troth.proto.CommitmentRow;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.EnergyDayRow;
 import dev.troth.proto.Event;
 import dev.troth.proto.GrantRow;
+import dev.troth.proto.HoldsDeferred;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.ParticipationStateLogged;
+import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourceRow;
 import dev.troth.protocol.Identifiers;
@@ -44,6 +48,7 @@ public final class RebuiltEscrow {
 
     private final Map<String, RebuiltResource> resources = new TreeMap<>();
     private final Map<String, Participation> participations = new TreeMap<>();
+    private final Map<String, HoldsDeferred> deferredHoldsByRound = new HashMap<>();
     private final MemoryStateStore participationRows = new MemoryStateStore();
 
     /** Takes the events of blocks whose {@code rules} have complete logs, in order. */
@@ -53,6 +58,10 @@ public final class RebuiltEscrow {
                     .computeIfAbsent(event.getActorId(), _ -> new RebuiltResource(event))
                     .applyEvent(event, rules);
         } else if (event.hasParticipation()) {
+            if (event.getParticipation().hasDeferredHolds()) {
+                deferredHoldsByRound.put(
+                        event.getActorId(), event.getParticipation().getDeferredHolds());
+            }
             participations
                     .computeIfAbsent(event.getActorId(), _ -> createParticipation(event))
                     .applyEvent(event.getParticipation(), event.getHeight());
@@ -75,12 +84,14 @@ public final class RebuiltEscrow {
             assertThat(describeResourceRows(rebuilt.captureRows()).get(resourceId))
                     .as("rebuilt rows of %s", resourceId)
                     .isEqualTo(liveRowsByResource.get(resourceId));
-            assertThat(ResourceViews.captureResource(rebuilt.getResources(), resourceId, nowMillis, rules)
-                            .toProto())
-                    .as("rebuilt view of %s", resourceId)
-                    .isEqualTo(liveQueries
-                            .getResource(Identifiers.getName(resourceId))
-                            .toProto());
+            ResourceView view = liveQueries.getResource(Identifiers.getName(resourceId));
+            // Such a view also reads the rounds' outcomes. DeferredHoldTest compares it with the later one.
+            if (!view.hasDeferredHolds()) {
+                assertThat(ResourceViews.captureResource(rebuilt.getResources(), resourceId, nowMillis, rules)
+                                .toProto())
+                        .as("rebuilt view of %s", resourceId)
+                        .isEqualTo(view.toProto());
+            }
         });
         List<ParticipationRow> rounds = new ArrayList<>();
         Table.LIVE_PARTICIPATION.scanRows(liveRows, ParticipationRow.parser(), rounds::add);
@@ -161,16 +172,41 @@ public final class RebuiltEscrow {
     /** Returns how many of the pledges their resources' logs know. */
     private int checkPledges(RoundPledges round) {
         int knownCount = 0;
+        int position = -1;
         for (OwnPledge live : round.listPledges()) {
+            position += live.wasAccepted() ? 1 : 0;
             OwnPledge rebuilt = resources.get(live.getResourceId()).findPledge(live.getName());
             if (rebuilt != null || participations.containsKey(round.getId())) {
-                assertThat(rebuilt == null ? null : describePledge(rebuilt))
-                        .as("rebuilt pledge %s", live.getId())
-                        .isEqualTo(describePledge(live));
+                Map<String, Object> expected = rebuilt == null ? null : describePledge(rebuilt);
+                HoldsDeferred holds = deferredHoldsByRound.get(round.getId());
+                if (rebuilt != null
+                        && holds != null
+                        && rebuilt.wasAccepted()
+                        && !rebuilt.isSet(PledgeField.DISPOSITION)) {
+                    addOutcome(expected, holds, position, rebuilt.getNumber());
+                }
+                assertThat(expected).as("rebuilt pledge %s", live.getId()).isEqualTo(describePledge(live));
                 knownCount++;
             }
         }
         return knownCount;
+    }
+
+    /** Adds the fields that the round's log has, and the resource's does not have yet. */
+    private static void addOutcome(Map<String, Object> state, HoldsDeferred holds, int position, int number) {
+        long disposition = holds.getDispositions().byteAt(position / 2) >> (position % 2 * 4) & 0xF;
+        boolean isIssued = disposition == Disposition.DISPOSITION_COMMITTED_VALUE
+                && !holds.getUnissuedList().contains(number);
+        state.put("DISPOSITION", disposition);
+        state.put("HOLD_DEFERRED", 1L);
+        state.put("EFFECT_ISSUED", isIssued ? 1L : 0L);
+        state.put("LATE", isIssued && holds.getLate() ? 1L : 0L);
+        holds.getDetailsList().stream()
+                .filter(detail -> detail.getNumber() == number)
+                .forEach(detail -> state.put(
+                        "details",
+                        ((PledgeDetails) state.get("details"))
+                                .toBuilder().setDispositionDetail(detail).build()));
     }
 
     private static Map<String, Object> describePledge(OwnPledge pledge) {

@@ -113,7 +113,8 @@ class EscrowLimitsTest extends ResourceScenario {
                 .as("a retry")
                 .isEmpty();
         federation.execute("home", OPERATOR, createCancel(fullId));
-        federation.runFor(REPLY_MILLIS);
+        // The holds of so many pledges end in a later block.
+        federation.runFor(1_000);
         assertThat(fillRound(laterId, "again", createFirm(BATTERY, 1))).isEqualTo(acceptedCount);
     }
 

@@ -165,6 +165,8 @@ class LargeRowTest extends Scenario {
     @Test
     void capturesABoundedPartOfAStoredRoundWithoutItsConditions() {
         settleRound(260, 1_024);
+        // The holds of so many pledges end in a later block.
+        federation.runFor(1_000);
         federation.storeCheckpoints();
 
         RoundView view = home.getQueries().getRound(ROUND, "", 1_000);

@@ -18,6 +18,7 @@ import dev.troth.core.view.PledgeView;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.event.OutcomeExpander;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.InboxState;
@@ -56,7 +57,14 @@ import java.util.zip.CRC32C;
  */
 final class TestOrganization {
     final String id;
+    /** In the order in which they took effect. */
     final List<Event> events = new ArrayList<>();
+    /** In the order of the log. */
+    final List<Event> loggedEvents = new ArrayList<>();
+
+    final OutcomeExpander expander = new OutcomeExpander(defect -> {
+        throw new AssertionError(defect);
+    });
     private final List<Effect> effects = new ArrayList<>();
     final Map<String, List<StreamMessage>> sent = new TreeMap<>();
     final RecordedBlocks blocks;
@@ -186,7 +194,9 @@ final class TestOrganization {
         }
         outputChecksum.update(output.events().getBytes().asReadOnlyByteBuffer());
         List<Event> blockEvents = output.events().list();
-        events.addAll(blockEvents);
+        List<Event> expandedEvents = expander.expandEvents(blockEvents);
+        events.addAll(expandedEvents);
+        loggedEvents.addAll(blockEvents);
         if (rules.has(Feature.COMPLETE_ESCROW_LOG)) {
             blockEvents.stream().filter(rebuildFilter).forEach(event -> rebuiltEscrow.applyEvent(event, rules));
             if (checkpoint) {
@@ -197,7 +207,7 @@ final class TestOrganization {
         notices.addAll(output.notices());
         output.warnings().forEach(warning -> warnings.add(warning.toProto()));
         output.effects().forEach(effect -> effects.add(effect.toProto()));
-        assertThat(output.events().list(Event.KindCase.ESCROW))
+        assertThat(expandedEvents)
                 .filteredOn(event -> event.getEscrow().hasEffectIssued())
                 .extracting(event -> List.of(
                         event.getActorId(),

@@ -1,6 +1,8 @@
 package dev.troth.node.api;
 
 import com.google.common.primitives.Longs;
+import dev.troth.core.actor.Refusals;
+import dev.troth.core.view.ResourceView;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.EffectHistoryEntry;
@@ -29,7 +31,12 @@ final class EffectHistoryReader {
     }
 
     /** The cursor {@code after} is empty, or the height of the next block to read. */
-    CompletableFuture<Resource> readPage(String resourceId, long lastEventHeight, String after) {
+    CompletableFuture<Resource> readPage(String resourceId, ResourceView resource, String after) {
+        if (after.isEmpty() && resource.hasDeferredHolds()) {
+            // The feed may already have effects that the resource's log lacks.
+            throw new ApiException(Refusals.createDeferredHoldsError(resourceId));
+        }
+        long lastEventHeight = resource.getLastEventHeight();
         Long height = after.isEmpty() ? Long.valueOf(lastEventHeight) : Longs.tryParse(after);
         if (height == null || height < 1 || height > lastEventHeight) {
             throw createCursorException(after);

@@ -86,12 +86,12 @@ final class StateReads {
                     StoredFormerAgent removal = formerReads.getRemovals(caller).get(id);
                     if (request.getHistory() && removal != null && !scope.contains(id)) {
                         return effectHistory
-                                .readPage(id, resource.getLastEventHeight(), request.getAfter())
+                                .readPage(id, resource, request.getAfter())
                                 .thenCompose(page -> formerReads.filterHistory(page, removal));
                     }
                     scope.require(id, "resource " + id);
                     if (request.getHistory()) {
-                        return effectHistory.readPage(id, resource.getLastEventHeight(), request.getAfter());
+                        return effectHistory.readPage(id, resource, request.getAfter());
                     }
                     return CompletableFuture.supplyAsync(
                             () -> describeResource(resource, window),

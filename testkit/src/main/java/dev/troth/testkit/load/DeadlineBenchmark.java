@@ -27,6 +27,8 @@ final class DeadlineBenchmark {
     private static final Duration MEASURED_DURATION = Duration.ofSeconds(4);
     private static final Duration GATE_DURATION = Duration.ofSeconds(12);
 
+    private static final boolean COMPARES_HEADERS = !Boolean.getBoolean("ignore-headers");
+
     private final List<RecordedBlock> blocks;
     private final long deadlineMillis;
     private final MemoryStateStore store = new MemoryStateStore();
@@ -140,7 +142,8 @@ final class DeadlineBenchmark {
         ExecutedBlock executed = costs.measureStage("fold", () -> executor.execute(prepared));
         while (costs.measureStage("ahead", executor::prepareDecisions)) {}
         SealedBlock sealed = costs.measureStage("seal", () -> executor.seal(executed));
-        if (!sealed.getHeaderBytes().equals(block.certificate().getHeader())) {
+        if (COMPARES_HEADERS
+                && !sealed.getHeaderBytes().equals(block.certificate().getHeader())) {
             throw new IllegalStateException("the header at height=" + height + " differs from the recorded one");
         }
         Checkpoint checkpoint = sealed.getCheckpoint();

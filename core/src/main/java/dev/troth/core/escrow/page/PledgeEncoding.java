@@ -38,7 +38,8 @@ public final class PledgeEncoding implements PledgeRowEncoding {
             PledgeField.CONDITION_LOST,
             PledgeField.CONSUMED_BY_DECLINE,
             PledgeField.RETAINED,
-            PledgeField.TARGET_LOSS_NOTIFIED);
+            PledgeField.TARGET_LOSS_NOTIFIED,
+            PledgeField.HOLD_DEFERRED);
 
     private static final PledgeField[] VALUE_ARRAY = VALUES.toArray(PledgeField[]::new);
 

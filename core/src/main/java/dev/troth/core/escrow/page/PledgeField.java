@@ -44,6 +44,9 @@ public record PledgeField(int word, int shift, int width) {
     /** Since rules version 4, in which a call lets a round lose its target twice. */
     public static final PledgeField TARGET_LOSS_NOTIFIED = new PledgeField(1, 52, 1);
 
+    /** Since rules version 6: the round's event has set the outcome's fields, and the resource has yet to end the hold. */
+    public static final PledgeField HOLD_DEFERRED = new PledgeField(1, 53, 1);
+
     public static final PledgeField RESOURCE_NUMBER = new PledgeField(2, 0, 31);
     public static final PledgeField SUBJECT_INDEX = new PledgeField(2, 31, 31);
 
