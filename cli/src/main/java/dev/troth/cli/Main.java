@@ -17,6 +17,7 @@ import dev.troth.cli.common.Text;
 import dev.troth.cli.common.TimeOptions;
 import dev.troth.cli.demo.DemoCommand;
 import dev.troth.cli.openadr.OpenAdrCommand;
+import dev.troth.cli.relay.RelayCommand;
 import dev.troth.cli.resource.ResourceCommand;
 import dev.troth.cli.round.CancelCommand;
 import dev.troth.cli.round.EffectsCommand;
@@ -84,6 +85,7 @@ public final class Main {
             ReportCommand.class,
             OutageCommand.class,
             OpenAdrCommand.class,
+            RelayCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             HistoryCommand.class,

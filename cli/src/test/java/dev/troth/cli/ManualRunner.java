@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * Runs the shell examples of the documentation as they are written, on real processes. It changes only what concurrent
  * runs cannot share: the cluster directory and the ports.
  */
-final class ManualRunner implements AutoCloseable {
+public final class ManualRunner implements AutoCloseable {
     static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
     static final String JAVA =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -29,7 +29,7 @@ final class ManualRunner implements AutoCloseable {
     private final PortRange ports = PortRange.reserve(PORT_COUNT);
 
     /** Puts a {@code troth} in {@code directory} that runs the classes under test, which Maven has not packaged yet. */
-    ManualRunner(Path directory) throws IOException {
+    public ManualRunner(Path directory) throws IOException {
         this.directory = directory;
         Path launcher = Files.writeString(
                 directory.resolve("troth"), """
@@ -41,7 +41,7 @@ final class ManualRunner implements AutoCloseable {
     }
 
     /** Returns the contents of the page's code blocks that open with {@code ```sh LABEL}. */
-    static List<String> readBlocks(String page, String label) throws IOException {
+    public static List<String> readBlocks(String page, String label) throws IOException {
         List<String> blocks = Pattern.compile("```sh " + label + "\n(.*?)```", Pattern.DOTALL)
                 .matcher(Files.readString(REPOSITORY.resolve(page)))
                 .results()
@@ -69,7 +69,7 @@ final class ManualRunner implements AutoCloseable {
     }
 
     /** Returns the script's output, and fails if any of its commands does. */
-    String runScript(String script) throws IOException, InterruptedException {
+    public String runScript(String script) throws IOException, InterruptedException {
         String localScript = Pattern.compile("\\b74[0-2][0-9]\\b")
                 .matcher(script)
                 .replaceAll(port ->

@@ -1,9 +1,7 @@
 package dev.troth.node.deployment;
 
 import dev.troth.ledger.key.ReplicaName;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -12,12 +10,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +33,6 @@ import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -56,16 +49,8 @@ final class HttpsSender implements AutoCloseable {
 
     HttpsSender(String caCertificatesPem, Set<String> formerMemberIds, Resolver resolver) {
         this.resolver = resolver;
-        try (InputStream input = new ByteArrayInputStream(caCertificatesPem.getBytes(StandardCharsets.UTF_8))) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-            }
-            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trustManagers.init(trustStore);
-            var trust = new MemberTrustManager((X509TrustManager) trustManagers.getTrustManagers()[0], formerMemberIds);
+        try {
+            var trust = new MemberTrustManager(TrustManagers.createTrustManager(caCertificatesPem), formerMemberIds);
             sslContext = SSLContext.getInstance("TLS");
             sslContext.init(null, new TrustManager[] {trust}, null);
         } catch (IOException | GeneralSecurityException e) {
