@@ -171,6 +171,7 @@ Read these first, in this order:
 - [cost-of-release-0.5-fixes](cost-of-release-0.5-fixes.md): 0.4.0 against the fixes for 0.5.0. The last outcomes of a common deadline came about 40 ms later.
 - [cost-of-rules-2](cost-of-rules-2.md): 0.1.0 against rules version 2, which no longer sustained 120,000 pledges/s.
 - [cost-of-the-fixes](cost-of-the-fixes.md): 0.2.0 against successive sets of fixes. The first raised steady CPU time by 4 to 7%.
+- [gate-on-replicas](gate-on-replicas.md): a trace of 50,000 rounds on 210 replicas. Every machine is saturated, and one block takes 173 to 1,518 ms on the five replicas of one organization.
 - [fold-cost](fold-cost.md): two attempts to lower the fold's cost for a pledge. The first gained nothing, and the second halved it.
 - [full-size-baseline](full-size-baseline.md): where the time goes at 60 organizations, for 0.5.0 and version 6, with up to 50,000 rounds at one deadline. The tail is one home.
 - [growth](growth.md): in the simulation, a pledge costs 1.38 to 1.85 times as much CPU time with 200 organizations as with 60.
@@ -197,6 +198,8 @@ Read these first, in this order:
 
 - [closing-oracles](closing-oracles.md): oracles for the safety and liveness of closing under rules version 4, and what they found.
 - [history-checker](history-checker.md): an independent checker judges each benchmark and simulation from the certified logs.
+- [helm-chart](helm-chart.md): one StatefulSet for each replica, so that no pod has another's key, and what has run without a container engine.
+- [webhook-relay](webhook-relay.md): one signed message for each page of the effect feed, repeated until it is accepted.
 - [load-generator](load-generator.md): the workload is generated before the run and sent in an open loop, identically for Troth and PostgreSQL.
 - [model-checking](model-checking.md): a Spin model of the closing protocol that follows the Java method by method.
 - [mutation-points](mutation-points.md): planted bugs are constants that the code tests. Also the short test tier and `core.legacy`.

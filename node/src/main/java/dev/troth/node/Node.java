@@ -2,6 +2,7 @@ package dev.troth.node;
 
 import com.google.common.base.Suppliers;
 import dev.troth.core.block.ChainState;
+import dev.troth.node.api.ClearingMetrics;
 import dev.troth.node.api.TrothService;
 import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.deployment.Cluster;
@@ -108,6 +109,9 @@ public final class Node {
                 () -> loaded.replica().getStatus().getKeySet(),
                 () -> loaded.replica().getHistory().getKeyHistory(config.getOrganizationId()),
                 files::readSigningKeys));
+        var clearingMetrics = new ClearingMetrics(
+                config.getOrganizationId(), environment::getWallMillis, loaded.service()::isServing);
+        loaded.replica().addListener(clearingMetrics);
         loaded.replica().start();
         addDrainHook(loaded.replica(), environment);
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
@@ -118,6 +122,7 @@ public final class Node {
         loaded.service().setWarmupStatus(warmup::isUnfinished);
         warmup.startWhenServing(loaded.service()::isServing);
         List<MeterBinder> meters = List.of(
+                clearingMetrics,
                 new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
                 new DiskMetrics(files.getDataDirectory()),
                 new HistoryStoreMetrics(environment.getOffloadSettings(), loaded.replica()::getOffloadedSegmentCount));
