@@ -9,6 +9,7 @@ import static dev.troth.checker.Check.RULES_VERSION;
 
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.Protobufs;
+import dev.troth.ledger.hash.AppliedHasher;
 import dev.troth.proto.Activate;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
@@ -127,6 +128,20 @@ final class RoundModel implements ReachabilityScan.Round {
         this.hashes = version2 ? new RoundHashChain(id, terms, violations) : null;
     }
 
+    /** A call can have committed a standby pledge since the outcome that the hash covers. */
+    private void checkPledgesHash(String ownerId, ByteString statedHash) {
+        AppliedHasher hasher = new AppliedHasher();
+        for (HomePledge pledge : pledges) {
+            if (pledge.organizationId.equals(ownerId)) {
+                hasher.addPledge(pledge.number, pledge.isCommitted() ? pledge.committedKw : 0, pledge.retained);
+            }
+        }
+        if (!hasher.finish().equals(statedHash)) {
+            violations.add(
+                    Check.CERTIFIED_TERMS, "round %s took an Applied of %s with another pledges_hash", id, ownerId);
+        }
+    }
+
     @Override
     public String getRoundId() {
         return id;
@@ -236,6 +251,9 @@ final class RoundModel implements ReachabilityScan.Round {
             case PRECOMMITTED -> applyPrecommit(timeMillis);
             case DECIDED -> applyDecision(event.getDecided(), timeMillis);
             case APPLIED -> {
+                if (version.includesVersion6()) {
+                    checkPledgesHash(sender, event.getApplied().getPledgesHash());
+                }
                 if (!appliedBy.add(sender)) {
                     violations.add(EXACTLY_ONCE, "round %s logged Applied from %s twice", id, sender);
                 }

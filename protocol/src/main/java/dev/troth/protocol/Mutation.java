@@ -19,6 +19,8 @@ public enum Mutation {
     ACTIVATION_BY_ANY_MEMBER,
     /** An organization does not tell idle peers that it has activated a rules version. */
     ACTIVATION_NOT_ANNOUNCED,
+    /** A home takes an Applied whose pledges_hash contradicts the outcome. */
+    APPLIED_HASH_UNCHECKED,
     /** Standby that misses required_kw is called before an overdue owner's, which then exceeds max_kw. */
     CALL_BEFORE_STAND_DOWN,
     /** A call that would restore an effect beyond max_kw is rejected, although it fits without that effect. */
@@ -107,16 +109,22 @@ public enum Mutation {
     METER_LEASE_IGNORED,
     /** An owner releases a meter that a pledge or a commitment still uses. */
     METER_RELEASED_IN_USE,
+    /** A row of several rounds logs an unreachable owner only in its first round. */
+    MONITOR_VISITS_FIRST_ROUND,
     /** A call under max_kw waits for its owners, and probes none that has answered before. */
     NO_PROBE_BEFORE_CALL,
     /** A closing round probes an owner only if none has before. */
     NO_PROBE_WHEN_CLOSING,
+    /** A round that awaits an answer before its first attempt requests no probe. */
+    NO_PROBE_WHILE_WAITING,
     /** A leader never subscribes through its followers. */
     NO_PROXY_ROUTES,
     /** The home takes expected_kw from a report that crossed a later request. */
     OLD_ESTIMATE_COUNTED,
     /** An answer from long before the round became ready is fresh. */
     OLD_PROBE_COUNTED,
+    /** One failed owner counts as the home's own lag, and prolongs the wait for its answer. */
+    ONE_STALE_PEER_IS_LAG,
     /** The home's own outage counts toward a round's grace. */
     OUTAGE_COUNTS_AS_GRACE,
     /** A decision that was solved in the background outlasts a decline. */

@@ -8,7 +8,6 @@ import static dev.troth.proto.EffectState.EFFECT_STATE_NOT_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
 
 import dev.troth.audit.PledgeOutcome;
-import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Applied;
@@ -75,9 +74,8 @@ final class EffectEvidence {
         this.getPledge = getPledge;
     }
 
-    void applyEvent(CertifiedEvent certified) {
-        RoundEvent event = certified.event().getRound();
-        BlockHeader ownerHeader = certified.causeHeader();
+    /** @param ownerHeader the header that certifies the event's cause */
+    void applyEvent(RoundEvent event, BlockHeader ownerHeader) {
         switch (event.getKindCase()) {
             case OPENED -> {
                 roundRules = Rules.decode(event.getOpened().getRulesVersion());

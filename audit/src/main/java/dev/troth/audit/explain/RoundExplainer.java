@@ -12,6 +12,7 @@ import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.Disposition.DISPOSITION_UNSPECIFIED;
 import static dev.troth.proto.Disposition.DISPOSITION_WITHDRAWN;
 
+import dev.troth.audit.AppliedLists;
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
@@ -68,12 +69,13 @@ public final class RoundExplainer {
         EffectEvidence evidence = new EffectEvidence(explainer::getPledge);
         AssuranceEvidence assurance = new AssuranceEvidence();
         ContingencyEvidence contingencies = new ContingencyEvidence(explainer.explanation, explainer.acceptedByNumber);
+        AppliedLists appliedLists = new AppliedLists();
         String homeId = Identifiers.getOrganizationId(roundId);
         for (CertifiedEvent certified : events) {
             Event event = certified.event();
-            RoundEvent roundEvent = event.getRound();
+            RoundEvent roundEvent = appliedLists.expandEvent(event.getRound());
             explainer.applyEvent(roundEvent, event.getTimeMillis());
-            evidence.applyEvent(certified);
+            evidence.applyEvent(roundEvent, certified.causeHeader());
             contingencies.applyEvent(roundEvent, event.getTimeMillis());
             assurance.applyEvent(roundEvent, event.getTimeMillis());
             explainer.explanation.addTimeline(TimelineEntry.newBuilder()

@@ -5,6 +5,7 @@ import dev.troth.audit.PledgeOutcome;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WarningUpdates;
+import dev.troth.ledger.hash.AppliedHasher;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.ledger.stream.VerifiedMessage;
 import dev.troth.proto.Applied;
@@ -315,6 +316,7 @@ final class AgreementCheck {
             require(verified, false, "does not give exactly the listed accepted pledges a disposition");
             return;
         }
+        AppliedHasher hasher = new AppliedHasher();
         for (PledgeOutcome pledge : PledgeOutcome.listAll(dispositions)) {
             Offer offer = Objects.requireNonNull(accepted.get(pledge.number()));
             require(
@@ -335,6 +337,18 @@ final class AgreementCheck {
             if (pledge.detail().getDeferred()) {
                 deferred.add(pledge.number());
             }
+            hasher.addPledge(
+                    pledge.number(),
+                    pledge.getCommittedKw(offer.getTerms().getKw()),
+                    pledge.disposition() == Disposition.DISPOSITION_STANDBY);
+        }
+        if (rules.has(Feature.HASHED_APPLIED)) {
+            expectedApplied
+                    .clearCommitted()
+                    .clearCommittedKw()
+                    .clearReleased()
+                    .clearStandby()
+                    .setPledgesHash(hasher.finish());
         }
     }
 

@@ -49,6 +49,7 @@ public record FastPathPledgeMessage(
         return number == 0;
     }
 
+    @Override
     public InboundMessage parseMessage() {
         StreamMessage message = Protobufs.parseTrusted(
                 StreamMessage.parser(), UnsafeByteOperations.unsafeWrap(bytes, start, end - start), "scanned message");

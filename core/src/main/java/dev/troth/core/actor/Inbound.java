@@ -1,10 +1,12 @@
 package dev.troth.core.actor;
 
 /** A message from another organization or from this one, either parsed or read in place. */
-public sealed interface Inbound permits InboundMessage, FastPathPledgeMessage {
+public sealed interface Inbound permits InboundMessage, PlainApplied, FastPathPledgeMessage {
     String sender();
 
     String roundId();
 
     boolean isOffer();
+
+    InboundMessage parseMessage();
 }

@@ -14,6 +14,11 @@ public record InboundMessage(String sender, long sequence, String roundId, Strea
         return message.hasOffer();
     }
 
+    @Override
+    public InboundMessage parseMessage() {
+        return this;
+    }
+
     /** Returns the location without its height, which is that of the event that refers to it. */
     public MessageLocation getLocation() {
         return MessageLocation.newBuilder()

@@ -10,6 +10,7 @@ import com.google.protobuf.CodedInputStream;
 import dev.troth.core.validation.Limits;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.proto.Applied;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeAnswer;
@@ -101,6 +102,40 @@ public final class PlainPledgeScanner {
                 escrow == Escrow.ESCROW_SHARED_VALUE,
                 number,
                 isOffer ? hashName(bodyStart) : 0);
+    }
+
+    /** As {@link #scanMessage}, for a block of rules version 6. */
+    public @Nullable PlainApplied scanApplied(
+            String sender, long sequence, @Nullable String localRoundId, PackedBytes batch, int index) {
+        int start = batch.getOffset(index);
+        bytes = batch.getArray();
+        position = start;
+        end = start + batch.getLength(index);
+        isLocal = localRoundId != null;
+        if (!skipName(StreamMessage.ROUND_NAME_FIELD_NUMBER)
+                || readVarint() != createTag(StreamMessage.APPLIED_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED)
+                || readEndOffset() != end) {
+            return null;
+        }
+        int bodyStart = position;
+        if (readInteger(Applied.TIME_MILLIS_FIELD_NUMBER) == INVALID
+                || !skipHash(Applied.OUTCOME_HASH_FIELD_NUMBER)
+                || !skipHash(Applied.PLEDGES_HASH_FIELD_NUMBER)
+                || position != end) {
+            return null;
+        }
+        String roundId = localRoundId != null ? localRoundId : decodeRoundId(organizationId, start);
+        return new PlainApplied(sender, sequence, roundId, bytes, start, bodyStart, end);
+    }
+
+    private boolean skipHash(int field) {
+        if (readVarint() != createTag(field, WIRETYPE_LENGTH_DELIMITED)
+                || readVarint() != Hashes.SIZE
+                || end - position < Hashes.SIZE) {
+            return false;
+        }
+        position += Hashes.SIZE;
+        return true;
     }
 
     private boolean skipOptions(long kw) {

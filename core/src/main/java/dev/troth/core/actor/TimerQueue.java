@@ -59,6 +59,18 @@ public final class TimerQueue<T extends Actor> {
         return actor;
     }
 
+    /** Returns the first {@code maxCount} actors that are due. */
+    public List<T> listDue(long nowMillis, int maxCount) {
+        List<T> due = new ArrayList<>(maxCount);
+        for (T actor : actors.values()) {
+            if (actor.timerMillis > nowMillis || due.size() == maxCount) {
+                break;
+            }
+            due.add(actor);
+        }
+        return due;
+    }
+
     /** Returns the last {@code maxCount} actors that are due, in the queue's order, without those of the first due time. */
     public List<T> listRecentlyDue(long nowMillis, long maxCount) {
         long firstMillis = getNextDueMillis();

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
+import dev.troth.ledger.hash.AppliedHasher;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.Applied;
 import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -95,6 +97,44 @@ final class AppliedMessages {
         Participation round = answer.round();
         ParticipationEvent event = answer.event();
         Applied.Builder applied = Applied.newBuilder().setTimeMillis(answer.timeMillis());
+        if (round.getRules().has(Feature.HASHED_APPLIED)) {
+            hashPledges(round, applied);
+        } else {
+            listPledges(round, applied);
+        }
+        if (round.getRules().has(Feature.CERTIFIED_TERMS)) {
+            applied.setOutcomeHash(RoundHashes.hashOutcome(
+                    ByteString.copyFrom(round.getTermsHash()), event.getOutcomeApplied(), event.getLogHash()));
+        }
+        StreamMessage message = StreamMessage.newBuilder()
+                .setRoundName(round.getName())
+                .setApplied(applied)
+                .build();
+        // As bytes, a message to this organization is also read in place.
+        streams.send(
+                round.getHomeId(),
+                round.getId(),
+                output -> output.writeFields(message),
+                /* urgent= */ event.getHasDeferredEffects());
+    }
+
+    private static void hashPledges(Participation round, Applied.Builder applied) {
+        List<OwnPledge> pledges = round.getPledges().listPledges();
+        AppliedHasher hasher = new AppliedHasher();
+        for (OwnPledge pledge : pledges) {
+            if (pledge.isCommitted()) {
+                hasher.addPledge(pledge.getNumber(), pledge.getCommittedKw(), /* isStandby= */ false);
+                if (!pledge.isEffectIssued()) {
+                    applied.addUnissued(pledge.getNumber());
+                }
+            } else if (pledge.wasAccepted()) {
+                hasher.addPledge(pledge.getNumber(), 0, pledge.isStandby());
+            }
+        }
+        applied.setPledgesHash(hasher.finish());
+    }
+
+    private static void listPledges(Participation round, Applied.Builder applied) {
         for (OwnPledge pledge : round.getPledges().listPledges()) {
             if (pledge.isCommitted()) {
                 applied.addCommitted(pledge.getNumber()).addCommittedKw(pledge.getCommittedKw());
@@ -107,17 +147,5 @@ final class AppliedMessages {
                 applied.addReleased(pledge.getNumber());
             }
         }
-        if (round.getRules().has(Feature.CERTIFIED_TERMS)) {
-            applied.setOutcomeHash(RoundHashes.hashOutcome(
-                    ByteString.copyFrom(round.getTermsHash()), event.getOutcomeApplied(), event.getLogHash()));
-        }
-        streams.send(
-                round.getHomeId(),
-                round.getId(),
-                StreamMessage.newBuilder()
-                        .setRoundName(round.getName())
-                        .setApplied(applied)
-                        .build(),
-                /* urgent= */ event.getHasDeferredEffects());
     }
 }

@@ -10,6 +10,7 @@ import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.PlainApplied;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.owner.effect.ClosureReader;
 import dev.troth.core.rules.Feature;
@@ -40,6 +41,9 @@ final class Dispatcher {
 
     /** A common deadline's further work ends at this size of a batch, so that the batch stays far below the largest slice. */
     private static final int MAX_EXTENDED_BATCH_BYTES = 4 << 20;
+
+    /** Monitoring and warnings do this part of their work while a common deadline's rounds are due, so neither starves. */
+    private static final int CLOSING_WORK_DIVISOR = 10;
 
     private final Actors actors;
     private final PreparedInput input;
@@ -115,7 +119,7 @@ final class Dispatcher {
             actors.rounds.getScheduler().fireNoticeTimers(StateMachine.DEFAULT_TIMER_WORK);
             exchangeLocalMessages();
         } else {
-            actors.rounds.getCommonDeadlines().advanceTime(actors.log.getTimeMillis(), actors.probes);
+            actors.rounds.getCommonDeadlines().advanceTime(actors.log.getRules(), actors.probes);
             long remainingWork = fireRoundTimers(cancelledPledgeCount);
             if (actors.rounds.yieldGrants()) {
                 exchangeLocalMessages();
@@ -125,7 +129,9 @@ final class Dispatcher {
             actors.rounds.getClosures().flushClosures();
             actors.rounds.probeDuringBacklog(actors.organization.getOrganizationIds());
             actors.probes.getRefresher().sendDueProbes();
-            long warningWork = input.getTimerWork();
+            long warningWork = actors.rounds.isClosingDue()
+                    ? Math.ceilDiv(input.getTimerWork(), CLOSING_WORK_DIVISOR)
+                    : input.getTimerWork();
             actors.rounds.getWarnings().fireTimers(warningWork);
             actors.escrow.monitorHomes(warningWork);
         }
@@ -196,6 +202,11 @@ final class Dispatcher {
             case Inbound offer when message.defect() == null && RegistrySteps.tryRefuseOffer(actors, offer) -> {}
             case InboundMessage parsed when message.defect() != null -> rejectMessage(parsed, message.defect());
             case InboundMessage parsed -> deliverParsedMessage(parsed, message.entry());
+            case PlainApplied applied -> {
+                if (!actors.rounds.tryRecordApplied(applied)) {
+                    deliverParsedMessage(applied.parseMessage(), null);
+                }
+            }
             case FastPathPledgeMessage plain -> {
                 if (!(plain.isOffer()
                         ? actors.rounds.tryAcceptOffer(plain)

@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.PlainApplied;
 import dev.troth.core.escrow.EscrowPrefetcher;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.round.RoundPrefetching;
@@ -31,11 +32,19 @@ final class InputPrefetcher {
         }
         @Nullable String[] homeRoundIds = new String[group.size()];
         @Nullable String[] participationIds = new String[group.size()];
+        @Nullable String[] appliedRoundIds = new String[group.size()];
+        boolean hasApplied = false;
         List<String> outcomeIds = new ArrayList<>();
         String[] senders = new String[group.size()];
         int[] nameHashes = new int[group.size()];
         for (int index = 0; index < group.size(); index++) {
             Inbound inbound = group.get(index).inbound();
+            senders[index] = inbound.sender();
+            if (inbound instanceof PlainApplied) {
+                appliedRoundIds[index] = inbound.roundId();
+                hasApplied = true;
+                continue;
+            }
             boolean isToHome = inbound.isOffer();
             if (inbound instanceof FastPathPledgeMessage plain) {
                 nameHashes[index] = plain.nameHash();
@@ -47,7 +56,9 @@ final class InputPrefetcher {
                 }
             }
             (isToHome ? homeRoundIds : participationIds)[index] = inbound.roundId();
-            senders[index] = inbound.sender();
+        }
+        if (hasApplied) {
+            RoundPrefetching.prefetchApplied(actors.rounds.getTable(), appliedRoundIds, senders, prefetcher);
         }
         RoundPrefetching.prefetchMessages(actors.rounds.getTable(), homeRoundIds, senders, nameHashes, prefetcher);
         EscrowPrefetcher escrow = actors.escrow.getPrefetcher();

@@ -54,12 +54,14 @@ final class InputPreparer {
     /** Null if the rules know no {@code terms_hash}, which each plain message has. */
     private final @Nullable PlainPledgeScanner scanner;
 
+    private final boolean scansApplied;
     private final List<String> pledgeNames = new ArrayList<>();
     private final List<String> newRoundIds = new ArrayList<>();
 
     private InputPreparer(String organizationId, Rules rules) {
         this.schema = SCHEMAS.apply(rules);
         this.organizationId = organizationId;
+        scansApplied = rules.has(Feature.HASHED_APPLIED);
         scanner = rules.has(Feature.CERTIFIED_TERMS) ? new PlainPledgeScanner(organizationId) : null;
     }
 
@@ -152,6 +154,9 @@ final class InputPreparer {
             long sequence = delivery.firstSequence() + index;
             Inbound plain =
                     scanner == null ? null : scanner.scanMessage(sender, sequence, null, delivery.messages(), index);
+            if (plain == null && scanner != null && scansApplied) {
+                plain = scanner.scanApplied(sender, sequence, null, delivery.messages(), index);
+            }
             PreparedInput.Message message = plain != null
                     ? new PreparedInput.Message(plain, null)
                     : prepareMessage(sender, sequence, delivery.messages(), index);

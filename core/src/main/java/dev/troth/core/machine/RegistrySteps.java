@@ -1,8 +1,6 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
-import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.registry.RegistryHost;
 import dev.troth.core.view.CommandResult;
@@ -47,11 +45,7 @@ final class RegistrySteps {
         if (!inbound.isOffer() || !actors.registry.isSuspended(inbound.sender())) {
             return false;
         }
-        InboundMessage offer = switch (inbound) {
-            case InboundMessage parsed -> parsed;
-            case FastPathPledgeMessage plain -> plain.parseMessage();
-        };
-        actors.rounds.refuseInvalidRequest(offer, RegistryHost.describeSuspension(inbound.sender()));
+        actors.rounds.refuseInvalidRequest(inbound.parseMessage(), RegistryHost.describeSuspension(inbound.sender()));
         return true;
     }
 }

@@ -136,6 +136,7 @@ public final class StateMachine {
                 actors.forwarding.listUnforwarded(),
                 getNextTimerMillis(),
                 deadlineMonitor.findDeadlineMillis(actors.participations, timeMillis),
+                actors.rounds.findClosingBacklog(),
                 actors.rounds.getScheduler().listNextTimersMillis(),
                 nextKeySet,
                 actors.getChargedBytes(),

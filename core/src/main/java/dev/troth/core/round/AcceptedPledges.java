@@ -184,6 +184,18 @@ public final class AcceptedPledges implements ClosingPledges {
         }
     }
 
+    /** Prefetches the owners, and the kW and flags of the pledges in the first chunk and the last. */
+    void prefetchEntries(Prefetcher prefetcher) {
+        prefetcher.touch(summary == null ? 0 : summary.owners.length());
+        PledgeChunk firstChunk = fullChunks.length == 0 ? null : fullChunks[0];
+        if (firstChunk != null) {
+            firstChunk.prefetchEntries(prefetcher);
+        }
+        if (partialChunk != null) {
+            partialChunk.prefetchEntries(prefetcher);
+        }
+    }
+
     /** Appends the first {@code length} bytes of a serialized offer to {@code output}. */
     void copyOffer(int index, int length, WireWriter output) {
         getChunk(index).copyOffer(index % CAPACITY, length, output);

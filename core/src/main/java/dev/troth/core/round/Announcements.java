@@ -56,6 +56,10 @@ final class Announcements {
     private final SortedMap<String, Backlog> backlogsByMember = new TreeMap<>();
     private long undecidedBytes;
 
+    // The last rounds that the executing block has decided, whose windows are released together.
+    private @Nullable Audience endedAudience;
+    private long endedBytes;
+
     Announcements(EventLog log, Streams streams) {
         this.log = log;
         this.streams = streams;
@@ -115,7 +119,16 @@ final class Announcements {
      * @param postponesBystanders whether {@link PostponedOutcomes} will release the bystanders' windows
      */
     void endRound(RoundActor round, boolean postponesBystanders) {
-        undecidedBytes -= RoundBudget.estimateBytes(round.getTerms());
+        long bytes = RoundBudget.estimateBytes(round.getTerms());
+        undecidedBytes -= bytes;
+        if (!postponesBystanders && round.getUnannounced().isEmpty()) {
+            if (!round.getAudience().equals(endedAudience)) {
+                releaseEndedRounds();
+                endedAudience = round.getAudience();
+            }
+            endedBytes += bytes;
+            return;
+        }
         BitSet owners = round.getPledges().getOwners();
         List<String> memberIds = round.getAudience().getOrganizationIds();
         List<String> uninformedIds = new ArrayList<>(0);
@@ -194,7 +207,23 @@ final class Announcements {
         return round.getRules().has(Feature.DEFERRED_ANNOUNCEMENTS);
     }
 
+    /** Call it before a block ends. */
+    void releaseEndedRounds() {
+        Audience audience = endedAudience;
+        if (audience != null) {
+            endedAudience = null;
+            for (String memberId : audience.getOrganizationIds()) {
+                FlowWindows windows = findWindows(memberId);
+                if (windows != null) {
+                    windows.removeSentRounds(endedBytes);
+                }
+            }
+            endedBytes = 0;
+        }
+    }
+
     private @Nullable FlowWindows findWindows(String memberId) {
+        releaseEndedRounds();
         return streams.findFlowWindows(memberId, log.getRules());
     }
 }

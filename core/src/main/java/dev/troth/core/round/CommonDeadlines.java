@@ -1,8 +1,11 @@
 package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.home.closing.AnswerWait;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
+import dev.troth.core.view.ClosingBacklog;
 import dev.troth.proto.CommonDeadlineRow;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The imminent and recent deadlines of this home's rounds that many rounds share. Such rounds also share their last probes. */
 public final class CommonDeadlines {
@@ -20,13 +24,12 @@ public final class CommonDeadlines {
     private static final int MIN_PROBE_LEAD_MILLIS = 72;
 
     private static final int PROBE_LEAD_STEP_MILLIS = 8;
-    private static final long NOT_STARTED = 0;
+    private static final AnswerWait NOT_STARTED = new AnswerWait(/* startMillis= */ 0, AnswerWait.NO_LAG);
 
     private final LongPredicate isSharedByManyRounds;
     private final RoundTrips roundTrips;
 
-    /** By deadline: the time of the first block that could evaluate its rounds. */
-    private final NavigableMap<Long, Long> startMillisByDeadline = new TreeMap<>();
+    private final NavigableMap<Long, AnswerWait> waitsByDeadline = new TreeMap<>();
 
     /** For each deadline, common or not: this home's rounds of version 4 that are neither decided nor parked. */
     private final Map<Long, Integer> pendingCountByDeadline = new HashMap<>();
@@ -34,13 +37,14 @@ public final class CommonDeadlines {
     CommonDeadlines(List<CommonDeadlineRow> rows, LongPredicate isSharedByManyRounds, RoundTrips roundTrips) {
         this.isSharedByManyRounds = isSharedByManyRounds;
         this.roundTrips = roundTrips;
-        rows.forEach(row -> startMillisByDeadline.put(row.getDeadlineMillis(), row.getStartMillis()));
+        rows.forEach(row ->
+                waitsByDeadline.put(row.getDeadlineMillis(), new AnswerWait(row.getStartMillis(), row.getLagMillis())));
     }
 
     /** Takes the deadline of a round that plans its early requests. */
     void addIfCommon(long deadlineMillis) {
         if (!contains(deadlineMillis) && isSharedByManyRounds.test(deadlineMillis)) {
-            startMillisByDeadline.put(deadlineMillis, NOT_STARTED);
+            waitsByDeadline.put(deadlineMillis, NOT_STARTED);
         }
     }
 
@@ -56,36 +60,58 @@ public final class CommonDeadlines {
 
     /** Returns whether a round with a common deadline is neither decided nor parked. */
     public boolean hasPendingRounds() {
-        return startMillisByDeadline.keySet().stream().anyMatch(pendingCountByDeadline::containsKey);
+        return waitsByDeadline.keySet().stream().anyMatch(pendingCountByDeadline::containsKey);
     }
 
     boolean contains(long deadlineMillis) {
-        return !startMillisByDeadline.isEmpty() && startMillisByDeadline.containsKey(deadlineMillis);
+        return !waitsByDeadline.isEmpty() && waitsByDeadline.containsKey(deadlineMillis);
     }
 
     boolean hasPassedDeadline(long nowMillis) {
-        return startMillisByDeadline.floorKey(nowMillis) != null;
+        return waitsByDeadline.floorKey(nowMillis) != null;
     }
 
     /** Returns for how long a round with this deadline has waited behind others for its first evaluation. */
     long getBacklogMillis(long deadlineMillis, long nowMillis) {
-        long startMillis = startMillisByDeadline.getOrDefault(deadlineMillis, NOT_STARTED);
-        return startMillis == NOT_STARTED ? 0 : nowMillis - startMillis;
+        AnswerWait wait = findWait(deadlineMillis);
+        return wait == null ? 0 : nowMillis - wait.startMillis();
+    }
+
+    /** Returns null unless the deadline is common, and a block has fired timers since. */
+    @Nullable
+    AnswerWait findWait(long deadlineMillis) {
+        AnswerWait wait = waitsByDeadline.getOrDefault(deadlineMillis, NOT_STARTED);
+        return wait.equals(NOT_STARTED) ? null : wait;
+    }
+
+    /** An open round's timer is at most its deadline unless it waits, so {@code nextTimerMillis} shows whether one is due. */
+    ClosingBacklog findBacklog(long nextTimerMillis) {
+        for (long deadlineMillis : waitsByDeadline.tailMap(nextTimerMillis).keySet()) {
+            Integer roundCount = pendingCountByDeadline.get(deadlineMillis);
+            if (roundCount != null) {
+                return new ClosingBacklog(deadlineMillis, roundCount);
+            }
+        }
+        return ClosingBacklog.NONE;
     }
 
     /** Call it before the round timers of each block that fires them. */
-    public void advanceTime(long nowMillis, PeerProbes probes) {
-        if (startMillisByDeadline.isEmpty()) {
+    public void advanceTime(Rules blockRules, PeerProbes probes) {
+        long nowMillis = probes.getTimeMillis();
+        if (waitsByDeadline.isEmpty()) {
             return;
         }
-        startMillisByDeadline
+        waitsByDeadline
                 .headMap(nowMillis - RETENTION_MILLIS)
                 .keySet()
                 .removeIf(deadlineMillis -> !pendingCountByDeadline.containsKey(deadlineMillis));
-        startMillisByDeadline
-                .headMap(nowMillis, /* inclusive= */ true)
-                .replaceAll((_, startMillis) -> startMillis == NOT_STARTED ? nowMillis : startMillis);
-        Long deadlineMillis = startMillisByDeadline.higherKey(nowMillis);
+        waitsByDeadline.headMap(nowMillis, /* inclusive= */ true).replaceAll((deadlineMillis, previous) -> {
+            AnswerWait wait = previous.equals(NOT_STARTED) ? new AnswerWait(nowMillis, AnswerWait.NO_LAG) : previous;
+            return blockRules.has(Feature.ANSWER_WAIT) && pendingCountByDeadline.containsKey(deadlineMillis)
+                    ? wait.advanceTime(probes)
+                    : wait;
+        });
+        Long deadlineMillis = waitsByDeadline.higherKey(nowMillis);
         if (deadlineMillis != null) {
             for (String peerId : probes.listProbedPeers()) {
                 long probeMillis = getProbeMillis(deadlineMillis, peerId);
@@ -97,7 +123,7 @@ public final class CommonDeadlines {
     }
 
     public long getNextTimerMillis(long lastBlockMillis, PeerProbes probes) {
-        Long deadlineMillis = startMillisByDeadline.higherKey(lastBlockMillis);
+        Long deadlineMillis = waitsByDeadline.higherKey(lastBlockMillis);
         return deadlineMillis == null
                 ? TimerQueue.NEVER
                 : probes.listProbedPeers().stream()
@@ -108,10 +134,11 @@ public final class CommonDeadlines {
     }
 
     public List<CommonDeadlineRow> toRows() {
-        return startMillisByDeadline.entrySet().stream()
+        return waitsByDeadline.entrySet().stream()
                 .map(entry -> CommonDeadlineRow.newBuilder()
                         .setDeadlineMillis(entry.getKey())
-                        .setStartMillis(entry.getValue())
+                        .setStartMillis(entry.getValue().startMillis())
+                        .setLagMillis(entry.getValue().lagMillis())
                         .build())
                 .toList();
     }

@@ -13,6 +13,8 @@ import dev.troth.proto.MonitoredOwnersRow;
 import dev.troth.proto.OwnerReachabilityChanged;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Mutation;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Logs in each finalized round which owners of its effects are unreachable or retired, because their declines cannot
- * arrive. A round has one row, whatever its number of owners, and is read from the store only to log a change.
+ * arrive. A round is in one row, whatever its number of owners, and is read from the store only to log a change.
  */
 final class OwnerMonitor {
     /** Probing begins this long before a window starts. */
@@ -35,6 +37,10 @@ final class OwnerMonitor {
 
     /** A row with two bit sets, its window, an entry in each collection, and a round id of the maximum length. */
     private static final long BYTES_PER_ROUND = 640;
+
+    private static final int UNKNOWN_INDEX = -1;
+
+    private record WindowKey(long startMillis, long endMillis) {}
 
     private final ActorTable<RoundActor> rounds;
     private final BiConsumer<RoundActor, RoundEvent> recorder;
@@ -45,6 +51,15 @@ final class OwnerMonitor {
 
     /** For each round whose row has changed since the last checkpoint, whether that checkpoint lacks it. */
     private final Map<String, Boolean> changes = new LinkedHashMap<>();
+
+    /** The rows that the executing block is filling. */
+    private final Map<WindowKey, MonitoredRounds> newRows = new LinkedHashMap<>();
+
+    private int roundCount;
+
+    // A cache of the owners' indexes, by their index in an audience.
+    private @Nullable Audience lastAudience;
+    private int[] ownerIndexes = {};
 
     OwnerMonitor(
             StateReader store,
@@ -85,24 +100,46 @@ final class OwnerMonitor {
         return findOwners(round, change.getUnreachableOrganizationsList());
     }
 
-    /** Requires that {@code round} has just finalized. */
-    void addRound(RoundActor round) {
+    /** Requires that {@code round} has just finalized. If it {@code sharesRow}, that exists only after {@link #storeNewRows}. */
+    void addRound(RoundActor round, boolean sharesRow) {
+        BitSet members = findRemoteOwners(round);
+        if (members.isEmpty()) {
+            return;
+        }
+        if (!round.getAudience().equals(lastAudience)) {
+            lastAudience = round.getAudience();
+            ownerIndexes = new int[lastAudience.size()];
+            Arrays.fill(ownerIndexes, UNKNOWN_INDEX);
+        }
         BitSet owners = new BitSet();
-        findRemoteOwners(round).stream()
-                .forEach(index -> owners.set(reachability.addOwner(round.getOrganizationId(index))));
-        if (!owners.isEmpty()) {
-            Window window = round.getTerms().getWindow();
-            putRow(MonitoredOwnersRow.newBuilder()
-                    .setRoundId(round.getId())
-                    .setWindow(window)
-                    .setDueMillis(window.getStartMillis() - LEAD_MILLIS)
-                    .setOwners(PledgeSets.encode(owners))
-                    .build());
+        for (int member = members.nextSetBit(0); member >= 0; member = members.nextSetBit(member + 1)) {
+            if (ownerIndexes[member] == UNKNOWN_INDEX) {
+                ownerIndexes[member] = reachability.addOwner(round.getOrganizationId(member));
+            }
+            owners.set(ownerIndexes[member]);
+        }
+        Window window = round.getTerms().getWindow();
+        MonitoredRounds group = newRows.computeIfAbsent(
+                new WindowKey(window.getStartMillis(), window.getEndMillis()),
+                _ -> new MonitoredRounds(window, window.getStartMillis() - LEAD_MILLIS));
+        group.addRound(round, owners);
+        if (!sharesRow || group.isFull()) {
+            putRow(group.toRow());
+            newRows.remove(new WindowKey(window.getStartMillis(), window.getEndMillis()));
+        }
+    }
+
+    /** Call it before a block ends. */
+    void storeNewRows() {
+        if (!newRows.isEmpty()) {
+            newRows.values().forEach(group -> putRow(group.toRow()));
+            newRows.clear();
         }
     }
 
     /** Sends the due probes, and visits the due rounds until the work reaches {@code workLimit}. */
     void fireTimers(long nowMillis, long workLimit) {
+        storeNewRows();
         BitSet updatedOwners = reachability.updateOwners(nowMillis);
         if (!updatedOwners.isEmpty()) {
             rows.stream()
@@ -135,14 +172,13 @@ final class OwnerMonitor {
     List<String> listMonitoredRoundIds(BitSet owners, long nowMillis) {
         return rows.stream()
                 .filter(row -> nowMillis >= row.getWindow().getStartMillis() - LEAD_MILLIS
-                        && nowMillis < row.getWindow().getEndMillis()
-                        && PledgeSets.decode(row.getOwners()).intersects(owners))
-                .map(MonitoredOwnersRow::getRoundId)
+                        && nowMillis < row.getWindow().getEndMillis())
+                .flatMap(row -> MonitoredRounds.listRoundIds(row, owners).stream())
                 .toList();
     }
 
     long getChargedBytes() {
-        return BYTES_PER_ROUND * rows.size();
+        return BYTES_PER_ROUND * roundCount;
     }
 
     void captureChanges(List<RowSource> sources) {
@@ -158,13 +194,21 @@ final class OwnerMonitor {
     private long visitRound(MonitoredOwnersRow row, long nowMillis) {
         long work = 1;
         BitSet unreachable = findUnreachableOwners(row, nowMillis);
-        if (!unreachable.equals(PledgeSets.decode(row.getUnreachableOwners()))) {
-            RoundActor round = Objects.requireNonNull(rounds.find(row.getRoundId()));
+        BitSet changed = PledgeSets.decode(row.getUnreachableOwners());
+        changed.xor(unreachable);
+        if (!changed.isEmpty()) {
             List<String> ownerIds = unreachable.stream()
                     .mapToObj(index -> reachability.getOwner(index).getOwnerId())
                     .toList();
-            recorder.accept(round, Objects.requireNonNull(decideChange(round, findOwners(round, ownerIds), nowMillis)));
-            work += RoundScheduler.EVALUATION_COST + round.getPledges().size();
+            for (String roundId : MonitoredRounds.listRoundIds(row, changed)) {
+                RoundActor round = Objects.requireNonNull(rounds.find(roundId));
+                recorder.accept(
+                        round, Objects.requireNonNull(decideChange(round, findOwners(round, ownerIds), nowMillis)));
+                work += RoundScheduler.EVALUATION_COST + round.getPledges().size();
+                if (Mutation.MONITOR_VISITS_FIRST_ROUND.isActive()) {
+                    break;
+                }
+            }
         }
         Window window = row.getWindow();
         MonitoredOwnersRow.Builder next = row.toBuilder().setUnreachableOwners(PledgeSets.encode(unreachable));
@@ -216,6 +260,7 @@ final class OwnerMonitor {
         removeRow(row.getRoundId());
         rowsByRound.put(row.getRoundId(), row);
         rows.add(row);
+        roundCount += MonitoredRounds.countRounds(row);
         changes.putIfAbsent(row.getRoundId(), true);
     }
 
@@ -223,6 +268,7 @@ final class OwnerMonitor {
         MonitoredOwnersRow row = rowsByRound.remove(roundId);
         if (row != null) {
             rows.remove(row);
+            roundCount -= MonitoredRounds.countRounds(row);
             changes.putIfAbsent(roundId, false);
         }
     }

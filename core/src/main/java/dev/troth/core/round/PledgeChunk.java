@@ -146,6 +146,12 @@ final class PledgeChunk {
         }
     }
 
+    void prefetchEntries(Prefetcher prefetcher) {
+        for (int index = 0; index < size * ENTRY_LENGTH; index += Prefetcher.CACHE_LINE_SIZE / Integer.BYTES) {
+            prefetcher.touch(entries[index]);
+        }
+    }
+
     /** Prefetches what {@link #addOffer} writes. */
     void prefetchEnd(Prefetcher prefetcher) {
         prefetcher.touch(entries[size * ENTRY_LENGTH]);

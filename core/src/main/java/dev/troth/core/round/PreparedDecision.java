@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.PrecomputedSelection;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,11 @@ public final class PreparedDecision {
 
     private final PrecomputedSelection selection;
     private final DecisionMessages messages;
+    private final int pledgeCount;
 
     private PreparedDecision(RoundActor round, PrecomputedSelection selection) {
         this.selection = selection;
+        pledgeCount = round.getPledges().size();
         messages = DecisionMessages.create(round, selection.getDecision());
         // Each message memoizes its size, which spares the deciding block a pass.
         var _ = selection.getDecision().getSerializedSize();
@@ -58,7 +61,19 @@ public final class PreparedDecision {
     }
 
     int getPledgeCount() {
-        return selection.getDecision().getDispositions().getNumbersCount();
+        return pledgeCount;
+    }
+
+    void prefetchDecision(Prefetcher prefetcher) {
+        RoundDecided decision = selection.getDecision();
+        prefetcher.touch(decision.getSummary().getCommittedKw());
+        if (pledgeCount > 0) {
+            prefetcher.touch(decision.getDispositions().getNumbers(pledgeCount - 1));
+            prefetcher.touch(decision.getDispositions().getDispositionsValue(pledgeCount - 1));
+        }
+        if (messages instanceof DecisionMessages.InClosure closure) {
+            closure.entries().prefetchEntries(prefetcher);
+        }
     }
 
     private boolean hasMessagesOf(RoundDecided decision) {

@@ -1,6 +1,7 @@
 package dev.troth.core.round;
 
 import dev.troth.core.actor.ActorTable;
+import dev.troth.core.home.settlement.Settlement;
 import dev.troth.core.state.Prefetcher;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,50 @@ import org.jspecify.annotations.Nullable;
 /** Loads round actors into the processor's cache before their messages execute. It changes no result. */
 public final class RoundPrefetching {
     private RoundPrefetching() {}
+
+    /** Prefetches what an Applied reads. The parameters are those of {@link #prefetchMessages}. */
+    public static void prefetchApplied(
+            ActorTable<RoundActor> rounds, @Nullable String[] roundIds, String[] senders, Prefetcher prefetcher) {
+        List<@Nullable RoundActor> found = rounds.prefetchActors(roundIds, prefetcher);
+        for (RoundActor round : found) {
+            Settlement settlement = round == null ? null : round.findSettlement();
+            if (round != null && settlement != null) {
+                prefetcher.touch(settlement.isNoticeDue() ? 1 : 0);
+                round.getDigest().prefetchHeader(prefetcher);
+            }
+        }
+        for (int index = 0; index < roundIds.length; index++) {
+            RoundActor round = found.get(index);
+            Settlement settlement = round == null ? null : round.findSettlement();
+            if (round != null && settlement != null) {
+                round.getDigest().prefetchHashes(prefetcher);
+                settlement.prefetchApplied(Math.max(0, round.getAudience().findIndex(senders[index])), prefetcher);
+            }
+        }
+    }
+
+    /** Prefetches what the prepared decisions of {@code rounds} read. Each loop follows about one level of references. */
+    static void prefetchDecisions(List<RoundActor> rounds, Prefetcher prefetcher) {
+        for (RoundActor round : rounds) {
+            prefetcher.touch(round.getPledges().size() + round.getTerms().getDecideByMillis());
+            prefetcher.touch(round.getId());
+            prefetcher.touch(round.getName());
+            prefetcher.touch(round.getUnannounced().length()
+                    + (long) round.getAwaitedPeers().length());
+            round.getDigest().prefetchHeader(prefetcher);
+        }
+        for (RoundActor round : rounds) {
+            prefetcher.touch(round.getTerms().getWindow().getEndMillis());
+            round.getDigest().prefetchHashes(prefetcher);
+            round.getPledges().prefetchEntries(prefetcher);
+        }
+        for (RoundActor round : rounds) {
+            PreparedDecision prepared = round.findPreparedDecision();
+            if (prepared != null) {
+                prepared.prefetchDecision(prefetcher);
+            }
+        }
+    }
 
     /**
      * Prefetches what handling one message for each round reads.

@@ -5,6 +5,7 @@ import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.state.Prefetcher;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,10 @@ public final class RoundScheduler {
     /** The fixed cost of evaluating a round, in the unit of the work bound: one pledge. */
     static final int EVALUATION_COST = 10;
 
+    /** Of the rounds that are prefetched together. Each has about 50 cache lines. */
+    private static final int PREFETCH_COUNT = 16;
+
+    private final Prefetcher prefetcher = new Prefetcher();
     private final EventLog log;
     private final ActorTable<RoundActor> rounds;
     /** Evaluates a round, and returns the work of its searches, which no estimate includes. */
@@ -59,7 +64,10 @@ public final class RoundScheduler {
         updateTimerRules();
         long work = 0;
         RoundActor round;
-        while (work < workLimit && (round = timers.pollDue(log.getTimeMillis())) != null) {
+        for (int count = 0; work < workLimit && (round = timers.pollDue(log.getTimeMillis())) != null; count++) {
+            if (count % PREFETCH_COUNT == 1) {
+                RoundPrefetching.prefetchDecisions(timers.listDue(log.getTimeMillis(), PREFETCH_COUNT), prefetcher);
+            }
             work += evaluator.applyAsLong(round);
             work += EVALUATION_COST + estimateWork(round);
         }

@@ -49,7 +49,7 @@ public final class WarningScheduler {
             return;
         }
         if (event.hasDecided() && log.getRules().has(Feature.OWNER_MONITORING)) {
-            owners.addRound(round);
+            owners.addRound(round, log.getRules().has(Feature.SHARED_MONITORING_ROWS));
         }
         if (assurance.mayWarn()
                 || !WarningRules.findAwaitedStandbyOwners(round, log.getRules()).isEmpty()) {
@@ -85,6 +85,10 @@ public final class WarningScheduler {
             }
             work += RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
         }
+    }
+
+    void endBlock() {
+        owners.storeNewRows();
     }
 
     /** See {@link RoundPreloader#runStep}. */

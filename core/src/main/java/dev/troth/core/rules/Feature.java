@@ -262,6 +262,14 @@ public enum Feature {
     RESOURCE_CEILING(2),
     /** A home's outcome alone makes an owner probe that home at most every 4 s. */
     SPARSE_OUTCOME_PROBES(6),
+    /** A common deadline's round that lacks a probe answer postpones its evaluation. The round's version decides. */
+    ANSWER_WAIT(6),
+    /** While the rounds of a common deadline are due, monitoring and warnings get a tenth of their work. */
+    CLOSING_PRIORITY(6),
+    /** An Applied states a hash of its pledges in place of their lists. The round's version decides. */
+    HASHED_APPLIED(6),
+    /** The rounds with one window that a block finalizes share the row that monitors their owners. */
+    SHARED_MONITORING_ROWS(6),
     /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */
     CLOSURES(6);
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * reads. journal/fold-cost.md has the measurements.
  */
 public final class Prefetcher {
+    public static final int CACHE_LINE_SIZE = 64;
+
     /** Enough to overlap many misses, and few enough that the group stays in the first-level or second-level cache. */
     private static final int GROUP_SIZE = 64;
 

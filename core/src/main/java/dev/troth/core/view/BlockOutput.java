@@ -45,6 +45,7 @@ public record BlockOutput(
         List<UnforwardedOutcome> unforwardedOutcomes,
         long nextTimerMillis,
         long commonDeadlineMillis,
+        ClosingBacklog closingBacklog,
         List<Long> roundTimersMillis,
         @Nullable KeySet nextKeySet,
         long chargedBytes,

@@ -7,12 +7,12 @@ import dev.troth.proto.OutgoingBatch;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Finds the batches of a block that repeat a shared batch, so that its messages are stored and hashed only once. */
-final class SharedBatchCopies {
+/** Finds the batches of a block that repeat a shared batch, so that its messages are stored, sent and hashed only once. */
+public final class SharedBatchCopies {
     private final Map<Integer, OutgoingBatch> firstBatchesByNumber = new HashMap<>();
 
     /** Removes the messages, the seed and the root of each copy. Returns {@code block} itself if it shares no batch. */
-    static ArchivedBlock strip(ArchivedBlock block) {
+    public static ArchivedBlock strip(ArchivedBlock block) {
         if (!hasSharedBatch(block)) {
             return block;
         }
@@ -28,7 +28,7 @@ final class SharedBatchCopies {
     }
 
     /** Reverses {@link #strip}. The copies share the memory of the messages. */
-    static ArchivedBlock restore(ArchivedBlock stripped) throws VerificationException {
+    public static ArchivedBlock restore(ArchivedBlock stripped) throws VerificationException {
         if (!hasSharedBatch(stripped)) {
             return stripped;
         }

@@ -21,6 +21,7 @@ public enum HashDomain {
     STATE_ENTRY(0x0F),
     STATE_SUM(0x10),
     NUMBERED_BATCH_SEED(0x11),
+    APPLIED_PLEDGES(0x13),
     EARLIER_BATCHES(0x12);
 
     final byte tag;

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.VerificationException;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Hashes the salted leaves of one tree. A proof discloses one leaf's salt and not the seed, so its sibling hashes cannot
@@ -11,6 +13,9 @@ import java.util.List;
  */
 public final class LeafHasher {
     public static final int SALT_SIZE = 16;
+
+    /** About half a millisecond, which is far more than waking a thread costs. */
+    public static final int LEAVES_PER_TASK = 2_048;
 
     private final ByteString seed;
 
@@ -40,23 +45,38 @@ public final class LeafHasher {
     }
 
     public MerkleTree buildTree(List<ByteString> leaves) {
-        Hasher hasher = Hasher.getThreadInstance();
-        byte[] nodes = MerkleTree.allocateNodes(leaves.size());
-        for (int index = 0; index < leaves.size(); index++) {
-            beginLeaf(hasher, index).put(leaves.get(index)).finish(nodes, index * Hashes.SIZE);
-        }
-        return new MerkleTree(nodes, leaves.size(), hasher);
+        return buildTree(leaves.size(), (hasher, index) -> hasher.put(leaves.get(index)));
     }
 
     public MerkleTree buildTree(PackedBytes leaves) {
-        Hasher hasher = Hasher.getThreadInstance();
-        byte[] nodes = MerkleTree.allocateNodes(leaves.size());
-        for (int index = 0; index < leaves.size(); index++) {
-            beginLeaf(hasher, index)
-                    .put(leaves.getArray(), leaves.getOffset(index), leaves.getLength(index))
-                    .finish(nodes, index * Hashes.SIZE);
+        return buildTree(
+                leaves.size(),
+                (hasher, index) -> hasher.put(leaves.getArray(), leaves.getOffset(index), leaves.getLength(index)));
+    }
+
+    private MerkleTree buildTree(int leafCount, ObjIntConsumer<Hasher> putLeaf) {
+        byte[] nodes = MerkleTree.allocateNodes(leafCount);
+        if (leafCount < 2 * LEAVES_PER_TASK) {
+            hashLeaves(0, leafCount, putLeaf, nodes);
+        } else {
+            IntStream.range(0, Math.ceilDiv(leafCount, LEAVES_PER_TASK))
+                    .parallel()
+                    .forEach(task -> new LeafHasher(seed)
+                            .hashLeaves(
+                                    task * LEAVES_PER_TASK,
+                                    Math.min(leafCount, (task + 1) * LEAVES_PER_TASK),
+                                    putLeaf,
+                                    nodes));
         }
-        return new MerkleTree(nodes, leaves.size(), hasher);
+        return new MerkleTree(nodes, leafCount, Hasher.getThreadInstance());
+    }
+
+    private void hashLeaves(int startIndex, int endIndex, ObjIntConsumer<Hasher> putLeaf, byte[] nodes) {
+        Hasher hasher = Hasher.getThreadInstance();
+        for (int index = startIndex; index < endIndex; index++) {
+            putLeaf.accept(beginLeaf(hasher, index), index);
+            hasher.finish(nodes, index * Hashes.SIZE);
+        }
     }
 
     private Hasher beginLeaf(Hasher hasher, int index) {

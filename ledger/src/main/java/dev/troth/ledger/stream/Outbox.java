@@ -4,13 +4,18 @@ import com.google.protobuf.ByteString;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.hash.Hashes;
+import dev.troth.ledger.hash.LeafHasher;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamHead;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The heads of an organization's outgoing streams. The batches themselves are in the archive. Immutable. */
 public final class Outbox {
@@ -67,8 +72,8 @@ public final class Outbox {
     public Extension append(List<OutgoingMessages> outgoing, ByteString blockSaltSeed) {
         SortedMap<String, StreamHead> nextHeads = outgoing.isEmpty() ? heads : new TreeMap<>(heads);
         List<OutgoingBatch> batches = new ArrayList<>(outgoing.size());
-        // Equal messages of two audiences must not share their salts.
-        IdentityHashMap<PackedBytes, SaltedBatch> sharedBatches = new IdentityHashMap<>(0);
+        Iterator<SaltedBatch> saltedBatches =
+                hashBatches(outgoing, blockSaltSeed).iterator();
         List<HashedBatch> ownBatches = new ArrayList<>(1);
         String previousReceiver = "";
         for (OutgoingMessages messages : outgoing) {
@@ -76,12 +81,7 @@ public final class Outbox {
             StreamHead head = getHead(receiver);
             checkMessages(messages, previousReceiver, head);
             for (int index = 0; index < messages.batches().size(); index++) {
-                OutgoingMessages.Batch batch = messages.batches().get(index);
-                SaltedBatch salted = batch.isShared()
-                        ? sharedBatches.computeIfAbsent(
-                                batch.messages(),
-                                shared -> SaltedBatch.createShared(shared, blockSaltSeed, sharedBatches.size() + 1))
-                        : SaltedBatch.createPrivate(batch.messages(), blockSaltSeed, receiver, index);
+                SaltedBatch salted = saltedBatches.next();
                 HashedBatch hashed = salted.appendTo(head, messages.acknowledgedCount());
                 batches.add(createOutgoing(hashed, messages.urgent(), salted.sharedNumber()));
                 head = hashed.end();
@@ -93,6 +93,34 @@ public final class Outbox {
             previousReceiver = receiver;
         }
         return new Extension(new Outbox(organizationId, nextHeads), new StreamHeads(batches), ownBatches);
+    }
+
+    /** Returns one element for each batch of {@code outgoing}, in order. A large block's are hashed on several threads. */
+    private static List<SaltedBatch> hashBatches(List<OutgoingMessages> outgoing, ByteString blockSaltSeed) {
+        List<Supplier<SaltedBatch>> tasks = new ArrayList<>(outgoing.size());
+        List<Integer> taskIndexes = new ArrayList<>(outgoing.size());
+        // Equal messages of two audiences must not share their salts.
+        IdentityHashMap<PackedBytes, Integer> sharedTaskIndexes = new IdentityHashMap<>(0);
+        long messageCount = 0;
+        for (OutgoingMessages messages : outgoing) {
+            for (int index = 0; index < messages.batches().size(); index++) {
+                OutgoingMessages.Batch batch = messages.batches().get(index);
+                Integer taskIndex =
+                        batch.isShared() ? sharedTaskIndexes.putIfAbsent(batch.messages(), tasks.size()) : null;
+                taskIndexes.add(Objects.requireNonNullElse(taskIndex, tasks.size()));
+                if (taskIndex == null) {
+                    int number = batch.isShared() ? sharedTaskIndexes.size() : index;
+                    tasks.add(() -> batch.isShared()
+                            ? SaltedBatch.createShared(batch.messages(), blockSaltSeed, number)
+                            : SaltedBatch.createPrivate(batch.messages(), blockSaltSeed, messages.receiver(), number));
+                    messageCount += batch.messages().size();
+                }
+            }
+        }
+        Stream<Supplier<SaltedBatch>> stream =
+                messageCount < 2 * LeafHasher.LEAVES_PER_TASK ? tasks.stream() : tasks.parallelStream();
+        List<SaltedBatch> hashed = stream.map(Supplier::get).toList();
+        return taskIndexes.stream().map(hashed::get).toList();
     }
 
     private static void checkMessages(OutgoingMessages messages, String previousReceiver, StreamHead head) {

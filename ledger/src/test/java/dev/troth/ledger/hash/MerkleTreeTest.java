@@ -36,6 +36,11 @@ class MerkleTreeTest {
     }
 
     @Test
+    void matchesTheRecursiveDefinitionIfSeveralThreadsHashTheLeaves() throws Exception {
+        matchesTheRecursiveDefinitionAndProvesEveryLeaf(2 * LeafHasher.LEAVES_PER_TASK + 3);
+    }
+
+    @Test
     void bindsEachProofToItsIndexAndLeafCount() throws VerificationException {
         List<ByteString> leaves = createLeaves(7);
         LeafHasher hasher = new LeafHasher(SEED);

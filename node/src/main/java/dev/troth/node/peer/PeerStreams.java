@@ -208,8 +208,13 @@ public final class PeerStreams implements Projection {
      * each peer. The caller must append them to the log in this order, or else call {@link #startReceiving} again.
      */
     public List<Slice> takeSlices(long maxBytes) {
+        return takeSlices(maxBytes, Integer.MAX_VALUE);
+    }
+
+    /** As above, but leaves each slice of over {@code maxSliceBytes}, and the later ones of its sender. */
+    public List<Slice> takeSlices(long maxBytes, int maxSliceBytes) {
         StreamReceiver current = receiver.get();
-        return current == null ? List.of() : current.getSlices().take(maxBytes);
+        return current == null ? List.of() : current.getSlices().take(maxBytes, maxSliceBytes);
     }
 
     /** Returns whether a slice of some stream has been arriving for longer than an uncongested route needs. */

@@ -56,19 +56,24 @@ final class SliceQueue {
         queue.queuedBytes += queue.slices.getLast().getSerializedSize();
     }
 
-    /** Takes slices of at most {@code maxBytes} in total, or one larger slice. Each sender's stay in order. */
-    synchronized List<Slice> take(long maxBytes) {
+    /** Takes slices of at most {@code maxBytes} in total, or one larger slice, and none above {@code maxSliceBytes}. Each sender's stay in order. */
+    synchronized List<Slice> take(long maxBytes, int maxSliceBytes) {
+        List<SenderQueue> skippedQueues = new ArrayList<>(0);
         List<Slice> taken = new ArrayList<>();
         long takenBytes = 0;
         for (SenderQueue queue = waitingQueues.peek(); queue != null; queue = waitingQueues.peek()) {
             int size = queue.slices.getFirst().getSerializedSize();
+            if (size > maxSliceBytes) {
+                skippedQueues.add(waitingQueues.remove());
+                continue;
+            }
             if (!taken.isEmpty() && takenBytes + size > maxBytes) {
                 break;
             }
             waitingQueues.remove();
             taken.add(queue.slices.removeFirst());
             takenBytes += size;
-            virtualBytes = queue.virtualBytes;
+            virtualBytes = Math.max(virtualBytes, queue.virtualBytes);
             queue.virtualBytes += size;
             queue.queuedBytes -= size;
             queue.unreportedBytes += size;
@@ -80,6 +85,7 @@ final class SliceQueue {
                 onSpaceFreed.accept(queue.sender);
             }
         }
+        waitingQueues.addAll(skippedQueues);
         return taken;
     }
 

@@ -7,6 +7,7 @@ import dev.troth.core.block.SealedBlock;
 import dev.troth.core.machine.StateMachine;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.view.ClosingBacklog;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.node.clock.GroupClock;
@@ -45,7 +46,7 @@ final class BlockProposer {
     private static final int TIMER_WORK = 20_000;
 
     /**
-     * With {@link #TIMER_WORK}, about 3,000 rounds of 40 pledges. Rounds that wait for a later block find the home's answers
+     * Before rules version 6. With {@link #TIMER_WORK}, about 3,000 rounds of 40 pledges. Rounds that wait for a later block find the home's answers
      * stale by its own lag. The measurements are in journal/common-deadline-collapse.md.
      */
     private static final int COMMON_DEADLINE_WORK = 140_000;
@@ -100,6 +101,7 @@ final class BlockProposer {
             long blockTimeMillis,
             long nextTimerMillis,
             long commonDeadlineMillis,
+            ClosingBacklog closingBacklog,
             List<Long> roundTimersMillis,
             boolean hasTimerBacklog,
             long timeNanos) {
@@ -121,6 +123,7 @@ final class BlockProposer {
         final BlockRateLimiter rateLimiter;
         final BlockTimeGate timeGate;
         final StallPacer stallPacer = new StallPacer();
+        final ClosingPacer closingPacer = new ClosingPacer();
         final UncertifiedCommands uncertifiedCommands = new UncertifiedCommands();
         final CheckpointPacer checkpointPacer;
         long proposedHeight;
@@ -193,6 +196,7 @@ final class BlockProposer {
                 /* blockTimeMillis= */ 0,
                 loadedState.getLoadedNextTimerMillis(),
                 /* commonDeadlineMillis= */ 0,
+                ClosingBacklog.NONE,
                 /* roundTimersMillis= */ List.of(),
                 /* hasTimerBacklog= */ false,
                 environment.getMonotonicNanos());
@@ -253,6 +257,7 @@ final class BlockProposer {
                 block.getHeader().getTimeMillis(),
                 nextTimerMillis,
                 block.getOutput().commonDeadlineMillis(),
+                block.getOutput().closingBacklog(),
                 block.getOutput().roundTimersMillis(),
                 hasTimerBacklog,
                 environment.getMonotonicNanos());
@@ -315,9 +320,9 @@ final class BlockProposer {
         long certifiedHeight = state == null ? 0 : state.getHeight();
         current.stallPacer.setCertifiedHeight(certifiedHeight);
         current.uncertifiedCommands.removeCertifiedBlocks(certifiedHeight);
-        current.pacer.setUncertifiedCount(
-                Math.max(0, current.proposedHeight - certifiedHeight - current.stallPacer.getUncertifiedCount()),
-                lastCertified.timeNanos());
+        long uncertifiedCount =
+                Math.max(0, current.proposedHeight - certifiedHeight - current.stallPacer.getUncertifiedCount());
+        current.pacer.setUncertifiedCount(uncertifiedCount, lastCertified.timeNanos());
         boolean caughtUp = certifiedHeight >= current.inheritedHeight;
         // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
         boolean outlier = clockMillis.isPresent() && clock.isOutlier();
@@ -335,15 +340,20 @@ final class BlockProposer {
         }
         long minTimeMillis = state == null ? 0 : state.getTimeMillis();
         long timeMillis = Math.max(clockMillis.getAsLong(), minTimeMillis);
+        Sealed lastSealed = sealed;
+        current.closingPacer.setBacklog(lastSealed.closingBacklog(), lastSealed.height());
         if (isHeartbeatDue(current, timeMillis, nowNanos)) {
-            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
+            current.timeGate.submitBlock(
+                    draftBlock(current, timeMillis, nowNanos, /* behindStall= */ false), minTimeMillis);
             current.proposedTimeMillis = timeMillis;
         }
-        if (current.pacer.isPipelineFull()) {
+        if (current.pacer.isPipelineFull()
+                && !current.closingPacer.mayExceedPipeline(timeMillis, uncertifiedCount + /* a heartbeat */ 1)) {
             if (isStallBlockDue(current, nowNanos)) {
-                current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ true), minTimeMillis);
+                current.timeGate.submitBlock(
+                        draftBlock(current, timeMillis, nowNanos, /* behindStall= */ true), minTimeMillis);
             }
-            scheduleWakeUp(nowNanos, StallPacer.INTERVAL.toNanos());
+            scheduleWakeUp(nowNanos, getStallDelayNanos(lastSealed, timeMillis));
             return;
         }
         // Receiving needs the state of a certified block.
@@ -363,7 +373,8 @@ final class BlockProposer {
             if (getTimerDelayNanos(current, timeMillis) == 0 || (priority != null && priority.isImmediate())) {
                 current.pacer.recordImmediateBlock(nowNanos);
             }
-            current.timeGate.submitBlock(draftBlock(current, nowNanos, /* behindStall= */ false), minTimeMillis);
+            current.timeGate.submitBlock(
+                    draftBlock(current, timeMillis, nowNanos, /* behindStall= */ false), minTimeMillis);
             current.proposedTimeMillis = timeMillis;
             delayNanos = getDelayNanos(current, timeMillis, nowNanos);
         }
@@ -388,6 +399,14 @@ final class BlockProposer {
                 && log.getStatus().committedHeight() <= last.height();
     }
 
+    /** A full pipeline does not delay the blocks of a common deadline. */
+    private static long getStallDelayNanos(Sealed last, long timeMillis) {
+        long remainingMillis = last.closingBacklog().deadlineMillis() - timeMillis;
+        return remainingMillis > 0 && remainingMillis < StallPacer.INTERVAL.toMillis()
+                ? TimeUnit.MILLISECONDS.toNanos(remainingMillis)
+                : StallPacer.INTERVAL.toNanos();
+    }
+
     /** The execution of any replica may lag. If the log does, further blocks would only add to its load. */
     private boolean isStallBlockDue(Leadership current, long nowNanos) {
         Sealed last = sealed;
@@ -400,6 +419,9 @@ final class BlockProposer {
 
     /** Returns the time until the next block, as far as is known now. */
     private long getDelayNanos(Leadership current, long timeMillis, long nowNanos) {
+        if (current.closingPacer.isBlockDue(timeMillis)) {
+            return 0;
+        }
         boolean needsBlock = current.proposedHeight == current.inheritedHeight
                 || selectNextRules(current) != getLastRules(current)
                 || current.proposedBudgetBytes != budgetBytes;
@@ -431,6 +453,14 @@ final class BlockProposer {
                 && getLastRules(current).has(Feature.THROTTLED_TIMERS);
     }
 
+    /** The rounds of a common deadline have changed rows already, and throttling them would make their answers stale. */
+    private int getCommonDeadlineWork(Leadership current, Rules rules, long nowNanos) {
+        if (rules.has(Feature.CLOSING_PRIORITY)) {
+            return current.closingPacer.getWork();
+        }
+        return isStoreBehind(current, nowNanos) ? 0 : COMMON_DEADLINE_WORK;
+    }
+
     private boolean isStoreBehind(Leadership current, long nowNanos) {
         return current.checkpointPacer.isPostponed(nowNanos, checkpoints.getStoredHeight());
     }
@@ -452,7 +482,7 @@ final class BlockProposer {
         return commands.hasBatches(current.term) || (current.receiving && peers.hasSlices());
     }
 
-    private BlockDraft draftBlock(Leadership current, long nowNanos, boolean behindStall) {
+    private BlockDraft draftBlock(Leadership current, long timeMillis, long nowNanos, boolean behindStall) {
         byte[] saltSeed = new byte[SALT_SEED_BYTES];
         environment.getRandom().nextBytes(saltSeed);
         Rules rules = selectNextRules(current);
@@ -464,7 +494,7 @@ final class BlockProposer {
         boolean throttlesTimers = mustThrottleTimers(current, nowNanos);
         if (rules.has(Feature.LOGGED_TIMER_WORK)) {
             block.setTimerWork(throttlesTimers ? StateMachine.THROTTLED_TIMER_WORK : TIMER_WORK);
-            block.setCommonDeadlineWork(isStoreBehind(current, nowNanos) ? 0 : COMMON_DEADLINE_WORK);
+            block.setCommonDeadlineWork(getCommonDeadlineWork(current, rules, nowNanos));
             block.setMaxRoundWork(solver.getMaxRoundWork());
         } else {
             block.setThrottlesTimers(throttlesTimers);
@@ -496,8 +526,11 @@ final class BlockProposer {
         } else {
             batches = commands.takeBatches(current.term, MAX_COMMAND_BYTES);
         }
+        // A block behind a stall exists to log timely offers.
+        boolean defersSlices = !behindStall && current.closingPacer.defersLargeSlices(timeMillis);
         if (current.receiving) {
-            block.addAllSlices(peers.takeSlices(MAX_SLICE_BYTES));
+            block.addAllSlices(peers.takeSlices(
+                    MAX_SLICE_BYTES, defersSlices ? ClosingPacer.MAX_SMALL_SLICE_BYTES : Integer.MAX_VALUE));
         }
         Block withoutCommands = block.build();
         BlockDraft draft = new BlockDraft(withoutCommands, batches);
@@ -512,13 +545,14 @@ final class BlockProposer {
         int commandBytes = draft.countCommandBytes();
         // An input that arrived just now is not left over, so a budget must also have been mostly used.
         boolean full = (commandBytes >= MAX_COMMAND_BYTES && commands.hasBatches(current.term))
-                || (sliceBytes > MAX_SLICE_BYTES / 2 && peers.hasSlices());
+                || ((defersSlices || sliceBytes > MAX_SLICE_BYTES / 2) && peers.hasSlices());
         long payloadBytes = commandBytes + countMessageBytes(withoutCommands);
         current.checkpointPacer.addPayload(payloadBytes);
         if (behindStall) {
             current.stallPacer.onProposed(current.proposedHeight, draft, payloadBytes);
         } else {
             current.pacer.onProposed(nowNanos, payloadBytes, full);
+            current.closingPacer.onProposed(current.proposedHeight, timeMillis);
             current.rateLimiter.onProposed(nowNanos, withoutCommands.getSlicesList(), full);
         }
         return draft;

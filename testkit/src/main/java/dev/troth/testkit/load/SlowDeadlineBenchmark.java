@@ -46,6 +46,7 @@ final class SlowDeadlineBenchmark {
     private final Map<String, Long> latenciesMillis = new HashMap<>();
 
     private final Map<String, Integer> eventCounts = new TreeMap<>();
+    private final List<Long> decisionsMillis = new ArrayList<>();
     private int settledCount;
     private long earlyFoldNanos;
     private long closingFoldNanos;
@@ -145,6 +146,7 @@ final class SlowDeadlineBenchmark {
                 settledCount += event.getRound().hasSettled() ? 1 : 0;
                 if (event.getRound().hasDecided()) {
                     latenciesMillis.put(event.getActorId(), latencyMillis);
+                    decisionsMillis.add(latencyMillis);
                 }
             }
         }
@@ -164,8 +166,10 @@ final class SlowDeadlineBenchmark {
     private void printResult(int slowdown) {
         List<Long> sorted = new ArrayList<>(latenciesMillis.values());
         sorted.sort(null);
+        decisionsMillis.sort(null);
         System.out.println("slowdown " + slowdown + ": deadline-to-effect p50 " + sorted.get(sorted.size() / 2)
-                + " ms, p99 " + sorted.get(sorted.size() * 99 / 100) + " ms; busiest fold "
+                + " ms, p99 " + sorted.get(sorted.size() * 99 / 100) + " ms; p99 of " + decisionsMillis.size()
+                + " decisions " + decisionsMillis.get(decisionsMillis.size() * 99 / 100) + " ms; busiest fold "
                 + TimeUnit.NANOSECONDS.toMillis(earlyFoldNanos) + " ms before and "
                 + TimeUnit.NANOSECONDS.toMillis(closingFoldNanos) + " ms after the deadline\n  " + eventCounts);
     }

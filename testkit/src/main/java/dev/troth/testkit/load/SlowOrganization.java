@@ -7,6 +7,7 @@ import dev.troth.core.view.BlockOutput;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.ledger.stream.Delivery;
 import dev.troth.ledger.stream.InboxState;
+import dev.troth.node.replica.ClosingPacer;
 import dev.troth.proto.Block;
 import dev.troth.proto.Caller;
 import dev.troth.proto.Command;
@@ -21,8 +22,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A leader in virtual time, without checkpoints. Its fold takes a multiple of the CPU time that each block really took. */
@@ -34,7 +37,6 @@ final class SlowOrganization {
     private static final int MAX_UNCERTIFIED_COUNT = 4;
     private static final int MAX_MESSAGE_BYTES = 512 << 10;
     private static final int TIMER_WORK = 20_000;
-    private static final int COMMON_DEADLINE_WORK = Integer.getInteger("common-deadline-work", 140_000);
     private static final int INPUT_INTERVAL_MILLIS = 10;
     private static final int COMMIT_MILLIS = 5;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -50,6 +52,7 @@ final class SlowOrganization {
     private final PriorityQueue<Arrival> arrivals = new PriorityQueue<>(Comparator.comparingLong(Arrival::timeMillis)
             .thenComparingLong(arrival -> arrival.delivery().firstSequence()));
     private final Deque<CertifiedBlock> uncertifiedBlocks = new ArrayDeque<>();
+    private final ClosingPacer closingPacer = new ClosingPacer();
     private long height;
     private long proposedMillis;
     private double foldEndMillis;
@@ -79,10 +82,14 @@ final class SlowOrganization {
             BlockOutput output = uncertifiedBlocks.removeFirst().output();
             nextTimerMillis = output.nextTimerMillis();
             roundTimersMillis = output.roundTimersMillis();
+            closingPacer.setBacklog(output.closingBacklog(), height - uncertifiedBlocks.size());
         }
         boolean hasInput = height == 0 || commands.getCommandsCount() > 0 || hasArrival(nowMillis);
-        if (uncertifiedBlocks.size() == MAX_UNCERTIFIED_COUNT
-                || !(isTimerDue(nowMillis) || (hasInput && nowMillis >= proposedMillis + INPUT_INTERVAL_MILLIS))) {
+        if ((uncertifiedBlocks.size() >= MAX_UNCERTIFIED_COUNT
+                        && !closingPacer.mayExceedPipeline(nowMillis, uncertifiedBlocks.size()))
+                || !(closingPacer.isBlockDue(nowMillis)
+                        || isTimerDue(nowMillis)
+                        || (hasInput && nowMillis >= proposedMillis + INPUT_INTERVAL_MILLIS))) {
             return null;
         }
         proposedMillis = nowMillis;
@@ -92,6 +99,7 @@ final class SlowOrganization {
                 takeDeliveries(nowMillis),
                 InboxState.create(Federation.getDefaultInstance(), ""),
                 0);
+        closingPacer.onProposed(height, nowMillis);
         long startNanos = THREADS.getCurrentThreadCpuTime();
         BlockOutput output = machine.execute(input);
         long foldNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
@@ -120,20 +128,30 @@ final class SlowOrganization {
                 .setRulesVersion(Rules.NEWEST.getVersion())
                 .setSaltSeed(Hashes.ZERO)
                 .setTimerWork(TIMER_WORK)
-                .setCommonDeadlineWork(COMMON_DEADLINE_WORK)
+                .setCommonDeadlineWork(closingPacer.getWork())
                 .addCommandBatches(commands);
         commands.clearCommands();
         return (height == 1 ? block.setGenesis(genesis) : block).build();
     }
 
     private List<Delivery> takeDeliveries(long nowMillis) {
+        long maxSliceBytes =
+                closingPacer.defersLargeSlices(nowMillis) ? ClosingPacer.MAX_SMALL_SLICE_BYTES : Long.MAX_VALUE;
         List<Delivery> deliveries = new ArrayList<>();
+        List<Arrival> deferred = new ArrayList<>();
+        Set<String> deferredSenders = new HashSet<>();
         for (long byteCount = 0; byteCount < MAX_MESSAGE_BYTES && hasArrival(nowMillis); ) {
-            deliveries.add(arrivals.remove().delivery());
-            for (var message : deliveries.getLast().messages()) {
-                byteCount += message.size();
+            Arrival arrival = arrivals.remove();
+            Delivery delivery = arrival.delivery();
+            if (delivery.messages().getByteCount() > maxSliceBytes || deferredSenders.contains(delivery.sender())) {
+                deferredSenders.add(delivery.sender());
+                deferred.add(arrival);
+            } else {
+                deliveries.add(delivery);
+                byteCount += delivery.messages().getByteCount();
             }
         }
+        arrivals.addAll(deferred);
         return deliveries;
     }
 }

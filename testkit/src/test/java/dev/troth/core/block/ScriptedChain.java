@@ -3,6 +3,7 @@ package dev.troth.core.block;
 import com.google.protobuf.ByteString;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
+import dev.troth.core.view.ClosingBacklog;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
@@ -67,6 +68,7 @@ public final class ScriptedChain {
                 List.of(),
                 Long.MAX_VALUE,
                 /* commonDeadlineMillis= */ 0,
+                ClosingBacklog.NONE,
                 List.of(),
                 nextKeySet,
                 /* chargedBytes= */ 0,

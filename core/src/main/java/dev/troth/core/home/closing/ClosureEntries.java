@@ -1,6 +1,7 @@
 package dev.troth.core.home.closing;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.state.Prefetcher;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.ConditionInputs;
@@ -30,6 +31,13 @@ public final class ClosureEntries {
             offsets[memberIndex + 1] = output.getSize();
         }
         bytes = Arrays.copyOf(output.getBuffer(), output.getSize());
+    }
+
+    public void prefetchEntries(Prefetcher prefetcher) {
+        for (int index = 0; index < offsets.length; index += Prefetcher.CACHE_LINE_SIZE / Integer.BYTES) {
+            prefetcher.touch(offsets[index]);
+        }
+        prefetcher.touch(bytes.length == 0 ? 0 : bytes[bytes.length / 2]);
     }
 
     /** Returns whether the member has an accepted pledge. */

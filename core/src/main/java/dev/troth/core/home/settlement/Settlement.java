@@ -2,9 +2,14 @@ package dev.troth.core.home.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.clearing.PledgeSets;
+import dev.troth.core.state.Prefetcher;
+import dev.troth.ledger.hash.Hashes;
 import dev.troth.proto.RoundRow;
 import dev.troth.protocol.Mutation;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a decided round awaits from its participants, which it identifies by their indexes in the audience. */
 public final class Settlement {
@@ -19,18 +24,27 @@ public final class Settlement {
     private final BitSet lost;
 
     /** What each Applied must repeat; empty if the round's rules have none, or once all have arrived. */
-    private ByteString outcomeHash;
+    private byte[] outcomeHash;
+
+    /** Null if the round's rules have none, or once every Applied has arrived. */
+    private @Nullable AppliedHashes appliedHashes;
 
     private boolean noticeDue;
 
     /** Starts to await an Applied from each organization whose element of {@code pledgeCounts} is positive. */
-    public Settlement(int[] pledgeCounts, int audienceSize, BitSet deferred, ByteString outcomeHash) {
-        this.outcomeHash = outcomeHash;
+    public Settlement(
+            int[] pledgeCounts,
+            int audienceSize,
+            BitSet deferred,
+            ByteString outcomeHash,
+            @Nullable AppliedHashes appliedHashes) {
+        this.outcomeHash = outcomeHash.toByteArray();
         activating = new BitSet(0);
         lost = new BitSet(0);
         this.pledgeCounts = pledgeCounts;
         unapplied = PledgeSets.select(audienceSize, ownerIndex -> pledgeCounts[ownerIndex] > 0);
         this.deferred = deferred;
+        this.appliedHashes = unapplied.isEmpty() ? null : appliedHashes;
     }
 
     public Settlement(RoundRow row) {
@@ -40,7 +54,8 @@ public final class Settlement {
         deferred = PledgeSets.decode(row.getDeferred());
         activating = PledgeSets.decode(row.getActivating());
         lost = PledgeSets.decode(row.getLost());
-        outcomeHash = row.getOutcomeHash();
+        outcomeHash = row.getOutcomeHash().toByteArray();
+        appliedHashes = row.getAppliedHashes().isEmpty() ? null : new AppliedHashes(row);
         noticeDue = row.getNoticeDue();
     }
 
@@ -52,14 +67,18 @@ public final class Settlement {
                 .setDeferred(PledgeSets.encode(deferred))
                 .setActivating(PledgeSets.encode(activating))
                 .setLost(PledgeSets.encode(lost))
-                .setOutcomeHash(outcomeHash)
+                .setOutcomeHash(getOutcomeHash())
                 .setNoticeDue(noticeDue);
+        if (appliedHashes != null) {
+            appliedHashes.writeTo(row);
+        }
     }
 
     public void recordApplied(int ownerIndex) {
         unapplied.clear(ownerIndex);
         if (unapplied.isEmpty()) {
-            outcomeHash = ByteString.EMPTY;
+            outcomeHash = new byte[0];
+            appliedHashes = null;
         }
     }
 
@@ -107,7 +126,29 @@ public final class Settlement {
     }
 
     public ByteString getOutcomeHash() {
-        return outcomeHash;
+        return ByteString.copyFrom(outcomeHash);
+    }
+
+    /** Returns whether the round awaits an Applied of the owner with the two hashes at these offsets of {@code bytes}. */
+    public boolean awaitsHashes(int ownerIndex, byte[] bytes, int outcomeHashOffset, int pledgesHashOffset) {
+        return appliedHashes != null
+                && awaitsApplied(ownerIndex)
+                && Arrays.equals(outcomeHash, 0, Hashes.SIZE, bytes, outcomeHashOffset, outcomeHashOffset + Hashes.SIZE)
+                && hasPledgesHash(ownerIndex, bytes, pledgesHashOffset);
+    }
+
+    /** Requires that the round awaits a {@code pledges_hash} of the owner. */
+    public boolean hasPledgesHash(int ownerIndex, byte[] bytes, int offset) {
+        return Objects.requireNonNull(appliedHashes).hasHash(ownerIndex, bytes, offset)
+                || Mutation.APPLIED_HASH_UNCHECKED.isActive();
+    }
+
+    /** Prefetches what the owner's Applied reads. */
+    public void prefetchApplied(int ownerIndex, Prefetcher prefetcher) {
+        if (appliedHashes != null && awaitsApplied(ownerIndex)) {
+            prefetcher.touch(outcomeHash[0] + (long) deferred.length());
+            appliedHashes.prefetchHash(ownerIndex, prefetcher);
+        }
     }
 
     /** The caller must not change the set. */

@@ -1,6 +1,8 @@
 package dev.troth.node.replica.archive;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.VerificationException;
+import dev.troth.ledger.archive.SharedBatchCopies;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
 import dev.troth.node.group.GroupMessages;
@@ -119,6 +121,7 @@ public final class BlockTransferClient {
         if (block != null) {
             response.clearChunk().addBlocks(block);
         }
+        restoreSharedBatches(response);
         if (blockBytes != null || response.getBlocksCount() > 0) {
             transfer.routes.values().forEach(other -> other.discardChunks(request.getFirstHeight()));
         }
@@ -158,5 +161,16 @@ public final class BlockTransferClient {
                 transfer.replicaId,
                 GroupChannel.BLOCK_TRANSFER,
                 TransferTraffic.newBuilder().setRequest(request).build().toByteString());
+    }
+
+    /** A response with a malformed block counts as one without blocks, so the next request goes to another replica. */
+    private static void restoreSharedBatches(TransferResponse.Builder response) {
+        try {
+            for (int index = 0; index < response.getBlocksCount(); index++) {
+                response.setBlocks(index, SharedBatchCopies.restore(response.getBlocks(index)));
+            }
+        } catch (VerificationException _) {
+            response.clearBlocks();
+        }
     }
 }

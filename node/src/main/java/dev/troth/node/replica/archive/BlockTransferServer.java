@@ -1,6 +1,7 @@
 package dev.troth.node.replica.archive;
 
 import com.google.protobuf.ByteString;
+import dev.troth.ledger.archive.SharedBatchCopies;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupLinks;
 import dev.troth.node.replica.certification.Certifier;
@@ -159,7 +160,7 @@ public final class BlockTransferServer {
                         .build();
             case TRANSFER_PURPOSE_EXECUTE ->
                 block.toBuilder().clearEvents().clearOutgoing().build();
-            case TRANSFER_PURPOSE_REPAIR, TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> block;
+            case TRANSFER_PURPOSE_REPAIR, TRANSFER_PURPOSE_UNSPECIFIED, UNRECOGNIZED -> SharedBatchCopies.strip(block);
         };
     }
 }

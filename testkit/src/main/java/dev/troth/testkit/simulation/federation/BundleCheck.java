@@ -4,6 +4,7 @@ import static dev.troth.proto.EffectState.EFFECT_STATE_ISSUED;
 import static dev.troth.proto.EffectState.EFFECT_STATE_UNKNOWN;
 
 import com.google.protobuf.ByteString;
+import dev.troth.audit.AppliedLists;
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.BundleExporter;
 import dev.troth.audit.bundle.BundleVerifier;
@@ -97,8 +98,9 @@ record BundleCheck(RunContext context, Federation federation, BlockMonitor monit
         Set<String> retiredOwnerIds = new HashSet<>();
         Set<Integer> deferredNumbers = new HashSet<>();
         Set<Integer> reportedNumbers = new HashSet<>();
+        AppliedLists appliedLists = new AppliedLists();
         for (VerifiedRound.CertifiedEvent certified : round.events()) {
-            RoundEvent event = certified.event().getRound();
+            RoundEvent event = appliedLists.expandEvent(certified.event().getRound());
             switch (event.getKindCase()) {
                 case OFFER_ANSWERED -> {
                     if (!event.getOfferAnswered().hasRefusal()) {

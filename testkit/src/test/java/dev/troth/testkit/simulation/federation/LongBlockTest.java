@@ -115,30 +115,6 @@ class LongBlockTest extends AgentScenario {
         assertThat(listEffectIds()).containsExactly("org-2:shared");
     }
 
-    @Test
-    void throttlesATimerBacklogWhileTheStoreIsBehind() {
-        int roundCount = 6_000;
-        long deadlineMillis = openRoundsAndStallStore(roundCount, Duration.ofSeconds(4));
-
-        simulation.runFor(Duration.ofMillis(deadlineMillis + 500 - simulation.getWallMillis()));
-        assertThat(monitor.getUnsettledRoundIds().size()).isBetween(roundCount / 2, roundCount - 1_500);
-
-        simulation.runFor(Duration.ofSeconds(1));
-        assertThat(monitor.getUnsettledRoundIds()).isEmpty();
-    }
-
-    /** Passes while the fault exists: a saturated store delays the outcomes of a common deadline. */
-    @Test
-    @Tag("known-issue")
-    void leavesRoundsOfACommonDeadlineUndecidedWhileTheStoreIsBehind() {
-        long deadlineMillis = openRoundsAndStallStore(20_000, Duration.ofSeconds(20));
-
-        simulation.runFor(Duration.ofMillis(deadlineMillis + 3_000 - simulation.getWallMillis()));
-
-        // Expected failure: these rounds await nothing, so all should have settled.
-        assertThat(monitor.getUnsettledRoundIds().size()).isBetween(5_000, 19_999);
-    }
-
     /** Passes while the fault exists: an owner sends no offer while it applies a very large outcome in one block. */
     @Test
     @Tag("known-issue")
@@ -177,28 +153,6 @@ class LongBlockTest extends AgentScenario {
                 .singleElement()
                 .matches(notice -> notice.getReason() == NoticeReason.NOTICE_REASON_DECLINED && notice.getIssued());
         assertThat(readRound().getRemainingKw()).isEqualTo(1);
-    }
-
-    /** Returns the rounds' common deadline, which is 3 s after the stall begins. */
-    private long openRoundsAndStallStore(int roundCount, Duration stallDuration) {
-        SimulatedReplica leader = home.findLeader();
-        long deadlineMillis = simulation.getWallMillis() + 10_000;
-        RoundTerms.Builder terms = RoundTerms.newBuilder()
-                .setTargetKw(1)
-                .setDeadlineMillis(deadlineMillis)
-                .addAudience("org-1");
-        terms.getWindowBuilder().setStartMillis(deadlineMillis).setEndMillis(deadlineMillis + 60_000);
-        for (int index = 0; index < roundCount; index++) {
-            var request = OpenRoundRequest.newBuilder()
-                    .setName("r" + index)
-                    .setTerms(terms)
-                    .build();
-            var _ = send(leader, service -> service.openRound(ADMIN, request));
-        }
-        simulation.runFor(Duration.ofSeconds(7));
-        home.getMachines().forEach(machine -> machine.stallThreads("checkpoint"::equals, stallDuration));
-        call(leader, putResource("checkpointed"));
-        return deadlineMillis;
     }
 
     /** The round's deadline is 1 s after the last pledge, and 2 s before the stall ends. */

@@ -1,0 +1,151 @@
+package dev.troth.core.machine;
+
+import static dev.troth.core.machine.Requests.DEADLINE;
+import static dev.troth.core.machine.Requests.createFirm;
+import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.requirePledge;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troth.core.rules.Rules;
+import dev.troth.ledger.VerificationException;
+import dev.troth.proto.Event;
+import dev.troth.proto.RoundEvent;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every deadline is common. Three of four owners meet the target, and a's pledge requires d's. A one-way trip takes 30 ms. */
+class AnswerWaitTest extends Scenario {
+    private static final List<String> OWNER_IDS = List.of("a", "b", "c", "d");
+
+    AnswerWaitTest() {
+        super(Rules.NEWEST, TestFederation.BURST_LIMITS, "home", "a", "b", "c", "d");
+    }
+
+    @BeforeEach
+    void openRounds() {
+        federation.disableJitter();
+        putResources(1_000, "a:plant", "b:plant", "c:plant", "d:plant");
+        openRound("home:r", createRoundTerms(20));
+        submitAccepted("home:r", "p", createFirm("a:plant", 10).setCondition(requirePledge("d:p")));
+        for (String ownerId : OWNER_IDS.subList(1, OWNER_IDS.size())) {
+            submitAccepted("home:r", "p", createFirm(ownerId + ":plant", 10));
+        }
+    }
+
+    @AfterEach
+    void checkPromises() throws VerificationException {
+        federation.runUntil(DEADLINE + 30_000);
+        Promises.checkAll(federation);
+    }
+
+    @Test
+    void defersNoEffectForAnAnswerThatIsSlightlyLate() {
+        pauseOwners(List.of("d"), 100);
+
+        federation.runUntil(DEADLINE + 199);
+
+        assertThat(getRound("home:r").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound("home:r").getDecidedAtMillis()).isGreaterThan(DEADLINE + 100);
+        assertThat(listClosingKinds())
+                .containsExactly(RoundEvent.KindCase.ATTEMPT_STARTED, RoundEvent.KindCase.DECIDED);
+        assertThat(hasDeferredEffect()).isFalse();
+    }
+
+    @Test
+    void waitsAtMost200MillisecondsForOneFailedOwner() {
+        pauseOwners(List.of("d"), 10_000);
+
+        federation.runUntil(DEADLINE + 200);
+
+        assertThat(getRound("home:r").getDecidedAtMillis()).isEqualTo(DEADLINE + 200);
+        assertThat(hasDeferredEffect()).isTrue();
+    }
+
+    @Test
+    void doesNotWaitForAnOverdueOwner() {
+        openRound("home:earlier", createRoundTerms(1).setDeadlineMillis(DEADLINE - 2_000));
+        submitAccepted("home:earlier", "q", createFirm("d:plant", 10));
+        federation.runUntil(DEADLINE - 4_000);
+        federation.pause("d", DEADLINE + 10_000);
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound("home:r").getDecidedAtMillis()).isEqualTo(DEADLINE);
+    }
+
+    @Test
+    void logsNothingWhileMostPeersAreStaleAndKeepsWaitingAfterARestart() {
+        pauseOwners(OWNER_IDS, 3_500);
+
+        federation.runUntil(DEADLINE + 2_000);
+        federation.storeCheckpoints();
+        federation.runUntil(DEADLINE + 3_500);
+        assertThat(listClosingKinds()).isEmpty();
+
+        federation.runUntil(DEADLINE + 3_700);
+        assertThat(getRound("home:r").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(listClosingKinds())
+                .containsExactly(RoundEvent.KindCase.ATTEMPT_STARTED, RoundEvent.KindCase.DECIDED);
+        assertThat(hasDeferredEffect()).isFalse();
+    }
+
+    @Test
+    void startsItsAttemptAfterFiveSecondsAndFinalizesOnNoStaleAnswer() {
+        pauseOwners(OWNER_IDS, 20_000);
+
+        federation.runUntil(DEADLINE + 4_999);
+        assertThat(listClosingKinds()).isEmpty();
+
+        federation.runUntil(DEADLINE + 19_000);
+        assertThat(listClosingKinds()).contains(RoundEvent.KindCase.PARKED).doesNotContain(RoundEvent.KindCase.DECIDED);
+    }
+
+    @Test
+    void leavesThreeQuartersOfTheTimeUntilDecideBy() {
+        openRound("home:short", createRoundTerms(10).setDecideByMillis(DEADLINE + 400));
+        submitAccepted("home:short", "q", createFirm("c:plant", 10));
+        submitAccepted("home:short", "q", createFirm("d:plant", 10));
+        pauseOwners(List.of("d"), 10_000);
+
+        federation.runUntil(DEADLINE + 100);
+
+        assertThat(getRound("home:short").getDecidedAtMillis()).isEqualTo(DEADLINE + 100);
+    }
+
+    @Test
+    void abortsWithoutWaiting() {
+        openRound("home:unmet", createRoundTerms(11));
+        submitAccepted("home:unmet", "q", createFirm("d:plant", 10));
+        pauseOwners(List.of("d"), 10_000);
+
+        federation.runUntil(DEADLINE);
+
+        assertThat(getRound("home:unmet").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+    }
+
+    /** The owners miss the last probe before the deadline. */
+    private void pauseOwners(List<String> ownerIds, long endOffsetMillis) {
+        federation.runUntil(DEADLINE - 500);
+        ownerIds.forEach(id -> federation.pause(id, DEADLINE + endOffsetMillis));
+    }
+
+    private boolean hasDeferredEffect() {
+        return hasRoundEvent(
+                "home:r",
+                event -> event.getDecided().getDispositions().getDetailsList().stream()
+                        .anyMatch(detail -> detail.getDeferred()));
+    }
+
+    private List<RoundEvent.KindCase> listClosingKinds() {
+        return federation.getOrganization("home").listRoundEvents("home:r").stream()
+                .filter(event -> event.getTimeMillis() >= DEADLINE)
+                .map(Event::getRound)
+                .filter(event -> !event.hasApplied() && !event.hasSettled())
+                .map(RoundEvent::getKindCase)
+                .toList();
+    }
+}
