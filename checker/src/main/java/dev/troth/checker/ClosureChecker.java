@@ -7,6 +7,7 @@ import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.Event;
+import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OwnerConditionInputs;
 import dev.troth.proto.ParticipationEvent;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,17 @@ final class ClosureChecker {
         final ClosureEntry.Builder entry = ClosureEntry.newBuilder();
         boolean hasEffect;
     }
+
+    /** A summary without an entry, which the block at {@code height} delivered and did not apply. */
+    record PostponedSummary(Part part, long height, long timeMillis) {
+        boolean isAt(MessageLocation location) {
+            return part.summary != null
+                    && part.summary.peerId().equals(location.getSender())
+                    && part.summary.sequence() == location.getSequence();
+        }
+    }
+
+    private static final long SUMMARY_DELAY_MILLIS = 1_000;
 
     private final OrganizationModel organization;
     private final BlockContext block;
@@ -56,6 +69,7 @@ final class ClosureChecker {
                 checkParticipationEvent(event.getActorId(), event.getParticipation(), receivedParts, loggedByRoundId);
             }
         }
+        trackPostponed(receivedParts, events);
         sentParts.forEach((key, part) -> {
             RoundModel round = organization.homeRounds.get(Identifiers.join(organization.id, key.roundName()));
             if (part.entry != null || (round != null && round.version.includesVersion6())) {
@@ -161,8 +175,11 @@ final class ClosureChecker {
                     .setHasDeferredEffects(event.getHasDeferredEffects())
                     .setLogHash(event.getLogHash())
                     .build();
-            Part part = receivedParts.get(
-                    new ClosureDecoder.Key(Identifiers.getOrganizationId(roundId), Identifiers.getName(roundId)));
+            ClosureDecoder.Key key =
+                    new ClosureDecoder.Key(Identifiers.getOrganizationId(roundId), Identifiers.getName(roundId));
+            Part part = event.getReceivedHeight() == 0
+                    ? receivedParts.get(key)
+                    : takePostponed(key, event.getReceivedHeight());
             if (part == null || !matchesReceived(part, event, logged)) {
                 violations.add(
                         CLOSURES,
@@ -173,6 +190,48 @@ final class ClosureChecker {
                         event.getSequence());
             }
         }
+    }
+
+    private @Nullable Part takePostponed(ClosureDecoder.Key key, long receivedHeight) {
+        PostponedSummary postponed = organization.postponedSummaries.remove(key);
+        return postponed != null && postponed.height() == receivedHeight ? postponed.part() : null;
+    }
+
+    /** Keeps the summaries that the block has not applied, and checks that it has applied one if one was due. */
+    private void trackPostponed(Map<ClosureDecoder.Key, Part> receivedParts, List<Event> events) {
+        SequencedMap<ClosureDecoder.Key, PostponedSummary> postponed = organization.postponedSummaries;
+        receivedParts.forEach((key, part) -> {
+            if (part.entry == null && part.summary != null && isUndecided(key)) {
+                postponed.putIfAbsent(key, new PostponedSummary(part, block.getHeight(), block.getTimeMillis()));
+            }
+        });
+        for (Event event : events) {
+            if (event.getOrganization().hasInvalidMessage()) {
+                MessageLocation location =
+                        event.getOrganization().getInvalidMessage().getLocation();
+                postponed.values().removeIf(summary -> summary.isAt(location));
+            }
+        }
+        while (!postponed.isEmpty() && !isUndecided(postponed.firstEntry().getKey())) {
+            postponed.pollFirstEntry();
+        }
+        if (!postponed.isEmpty()
+                && postponed.firstEntry().getValue().timeMillis() + SUMMARY_DELAY_MILLIS <= block.getTimeMillis()
+                && events.stream()
+                        .allMatch(event -> event.getParticipation().getReceivedHeight() == 0
+                                && !event.getOrganization().hasInvalidMessage())) {
+            violations.add(
+                    CLOSURES,
+                    "block %d of %s did not apply the summary of %s, which is due",
+                    block.getHeight(),
+                    organization.id,
+                    postponed.pollFirstEntry().getKey());
+        }
+    }
+
+    private boolean isUndecided(ClosureDecoder.Key key) {
+        Participation round = organization.participations.get(Identifiers.join(key.peerId(), key.roundName()));
+        return round != null && round.outcome == null;
     }
 
     private static boolean matchesReceived(Part part, ParticipationEvent applied, ClosureEntry logged) {

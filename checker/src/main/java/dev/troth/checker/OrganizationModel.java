@@ -19,9 +19,11 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -35,6 +37,7 @@ final class OrganizationModel {
     final String id;
     final Map<String, RoundModel> homeRounds = new HashMap<>();
     final Map<String, Participation> participations = new HashMap<>();
+    final SequencedMap<ClosureDecoder.Key, ClosureChecker.PostponedSummary> postponedSummaries = new LinkedHashMap<>();
     final EscrowModel escrow;
     final EffectModel effects;
     final HomeModel home;

@@ -101,6 +101,8 @@ public enum Mutation {
     LOST_DISKS_COUNTED,
     /** Agents are not told that their round has fallen below its target. */
     LOST_TARGET_NOT_NOTIFIED,
+    /** A home's later message is executed before the postponed summary of its round. */
+    MESSAGE_PASSES_POSTPONED_SUMMARY,
     /** A lease request that a release has crossed still grants its meters at the owner. */
     METER_ANSWER_CROSSES_RELEASE,
     /** The registrar leases a meter that another resource holds. */

@@ -1,7 +1,8 @@
 package dev.troth.core.actor;
 
 /** A message from another organization or from this one, either parsed or read in place. */
-public sealed interface Inbound permits InboundMessage, PlainApplied, FastPathPledgeMessage {
+public sealed interface Inbound
+        permits InboundMessage, PlainApplied, ScannedOutcome, BystanderSummaries, FastPathPledgeMessage {
     String sender();
 
     String roundId();

@@ -7,10 +7,10 @@ import dev.troth.core.rules.Feature;
 import dev.troth.ledger.hash.AppliedHasher;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.Applied;
-import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.StreamMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 
 /**
@@ -25,7 +25,7 @@ final class AppliedMessages {
 
     private static final long WORK_PER_ROUND = 10;
 
-    private record Answer(Participation round, ParticipationEvent event, long timeMillis) {}
+    private record Answer(Participation round, ByteString logHash, boolean hasDeferredEffects, long timeMillis) {}
 
     private final Streams streams;
     private final int maxImmediateCount;
@@ -40,12 +40,12 @@ final class AppliedMessages {
         this.streams = streams;
     }
 
-    /** Takes the round's {@code outcome_applied} event. */
-    void answerOutcome(Participation round, ParticipationEvent event, long timeMillis) {
+    /** Takes the fields of the round's {@code outcome_applied} event. */
+    void answerOutcome(Participation round, ByteString logHash, boolean hasDeferredEffects, long timeMillis) {
         if (round.getPledges().getAcceptedCount() == 0 || round.isAbandoned()) {
             return;
         }
-        Answer answer = new Answer(round, event, timeMillis);
+        Answer answer = new Answer(round, logHash, hasDeferredEffects, timeMillis);
         if (++outcomeCount > maxImmediateCount && !hasSentDue && canPostpone(answer)) {
             postponed.put(round, answer);
         } else {
@@ -88,14 +88,13 @@ final class AppliedMessages {
         Participation round = answer.round();
         return round.getRules().has(Feature.POSTPONED_APPLIED)
                 && !round.awaitsHome()
-                && !answer.event().getHasDeferredEffects()
+                && !answer.hasDeferredEffects()
                 && round.getTerms().getStandbyKw() == 0
                 && answer.timeMillis() + DELAY_MILLIS < round.getWindow().getStartMillis();
     }
 
     private void sendAnswer(Answer answer) {
         Participation round = answer.round();
-        ParticipationEvent event = answer.event();
         Applied.Builder applied = Applied.newBuilder().setTimeMillis(answer.timeMillis());
         if (round.getRules().has(Feature.HASHED_APPLIED)) {
             hashPledges(round, applied);
@@ -104,7 +103,9 @@ final class AppliedMessages {
         }
         if (round.getRules().has(Feature.CERTIFIED_TERMS)) {
             applied.setOutcomeHash(RoundHashes.hashOutcome(
-                    ByteString.copyFrom(round.getTermsHash()), event.getOutcomeApplied(), event.getLogHash()));
+                    ByteString.copyFrom(round.getTermsHash()),
+                    Objects.requireNonNull(round.getOutcome()),
+                    answer.logHash()));
         }
         StreamMessage message = StreamMessage.newBuilder()
                 .setRoundName(round.getName())
@@ -115,7 +116,7 @@ final class AppliedMessages {
                 round.getHomeId(),
                 round.getId(),
                 output -> output.writeFields(message),
-                /* urgent= */ event.getHasDeferredEffects());
+                /* urgent= */ answer.hasDeferredEffects());
     }
 
     private static void hashPledges(Participation round, Applied.Builder applied) {

@@ -4,6 +4,7 @@ import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.clearing.Conditions;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.proto.Condition;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
 import java.util.function.IntPredicate;
 
@@ -22,10 +23,15 @@ final class ConditionHints {
 
     private ConditionHints() {}
 
-    static void storeHint(OwnPledge pledge, Condition condition, long targetKw, Resources resources) {
-        String organizationId = Identifiers.getOrganizationId(pledge.getResourceId());
-        pledge.page.setUnstored(
-                pledge.slot, PledgeField.CONDITION_HINT, computeHint(condition, organizationId, targetKw, resources));
+    static void storeHint(OwnPledge pledge, PledgeTerms terms, long targetKw, Resources resources) {
+        long hint = terms.hasCondition()
+                ? computeHint(
+                        terms.getCondition(),
+                        Identifiers.getOrganizationId(pledge.getResourceId()),
+                        targetKw,
+                        resources)
+                : NEEDS_TARGET;
+        pledge.page.setUnstored(pledge.slot, PledgeField.CONDITION_HINT, hint);
     }
 
     /** Requires an outcome that meets its target. */

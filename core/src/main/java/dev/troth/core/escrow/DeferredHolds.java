@@ -80,14 +80,16 @@ final class DeferredHolds {
         immediateCount = 0;
     }
 
-    /** Returns whether the outcome of {@code round} leaves its holds for later. If not, the block is charged for them. */
-    boolean claimDeferral(Participation round) {
-        long count = immediateCount + round.getPledges().getAcceptedCount();
-        if (count > resources.getLimits().getMaxImmediateHoldCount() * (1 + inputCount / INPUTS_PER_ALLOWANCE)) {
-            return round.canDeferHolds();
-        }
-        immediateCount = count;
-        return false;
+    /** Returns whether the outcome of {@code round} would leave its holds for later. */
+    boolean defersHolds(Participation round) {
+        return round.canDeferHolds()
+                && immediateCount + round.getPledges().getAcceptedCount()
+                        > resources.getLimits().getMaxImmediateHoldCount() * (1 + inputCount / INPUTS_PER_ALLOWANCE);
+    }
+
+    /** Charges the block for an outcome of {@code round} that ends its holds at once. */
+    void chargeImmediateEnd(Participation round) {
+        immediateCount += round.getPledges().getAcceptedCount();
     }
 
     /** Returns those of an outcome's {@code changes} that {@link #endHold} would not log. They are in the order of the grants. */

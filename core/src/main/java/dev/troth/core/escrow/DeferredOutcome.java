@@ -15,6 +15,15 @@ import java.util.List;
  */
 record DeferredOutcome(
         List<OwnPledge> pledges, List<PledgeEvent.Resolved> resolutions, BitSet issuedIndexes, boolean late) {
+    boolean commitsOrRetainsPledge() {
+        for (PledgeEvent.Resolved resolution : resolutions) {
+            if (MessageDecision.commitsOrRetains(resolution)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     HoldsDeferred toProto(ClosureEntry entry, long timeMillis) {
         HoldsDeferred.Builder event = HoldsDeferred.newBuilder()
                 .setTimeMillis(timeMillis)

@@ -153,8 +153,7 @@ final class EscrowRecorder {
         DeferredOutcome deferred = decision.deferred();
         List<GrantChange> grantChanges = decision.grantChanges();
         if (deferred != null) {
-            grantChanges = DeferredHolds.listUrgentChanges(round.getPledges(), grantChanges);
-            recordGrantChanges(round, grantChanges);
+            grantChanges = recordUrgentChanges(round, grantChanges);
         }
         for (ParticipationEvent event : decision.participationEvents()) {
             appliesOutcome |= event.hasOutcomeApplied();
@@ -174,8 +173,7 @@ final class EscrowRecorder {
         if (deferred == null) {
             recordGrantChanges(round, grantChanges);
         } else {
-            issueEffects(round, deferred);
-            holds.addRound(round, deferred, grantChanges);
+            recordDeferredOutcome(round, deferred, grantChanges);
         }
         recordChanges(round, decision.pledgeChanges());
         if (decision.participationEvents().isEmpty()
@@ -209,7 +207,15 @@ final class EscrowRecorder {
         }
     }
 
-    private void issueEffects(Participation round, DeferredOutcome outcome) {
+    /** Records and returns those of an outcome's {@code changes} that cannot be deferred. They precede the round's event. */
+    List<GrantChange> recordUrgentChanges(Participation round, List<GrantChange> changes) {
+        List<GrantChange> urgent = DeferredHolds.listUrgentChanges(round.getPledges(), changes);
+        recordGrantChanges(round, urgent);
+        return urgent;
+    }
+
+    /** Applies the round's last event to its pledges. Takes the result of {@link #recordUrgentChanges}. */
+    void recordDeferredOutcome(Participation round, DeferredOutcome outcome, List<GrantChange> urgentChanges) {
         round.getPledges().applyDeferredOutcome(outcome);
         boolean hasCommitment = false;
         for (int position = 0; position < outcome.pledges().size(); position++) {
@@ -223,6 +229,7 @@ final class EscrowRecorder {
         if (hasCommitment) {
             participations.getDeliveryEnd().addWindow(round.getWindow());
         }
+        holds.addRound(round, outcome, urgentChanges);
     }
 
     /** Records declines of committed pledges that no command caused. */
@@ -293,9 +300,8 @@ final class EscrowRecorder {
         indexes.applyRecorded(round, event, pledge);
         addSubjectUsage(round, pledge, 1);
 
-        if (event.terms().hasCondition()) {
-            ConditionHints.storeHint(
-                    pledge, event.terms().getCondition(), round.getTerms().getTargetKw(), resources);
+        if (pledge.hasOptions()) {
+            ConditionHints.storeHint(pledge, event.terms(), round.getTerms().getTargetKw(), resources);
         }
         resources.updateIndexes(resource);
         resources.getMemory().chargePledge(resource, pledge);

@@ -28,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Probes the homes of the rounds in which this organization has an effect that has not ended. A home that does not answer
@@ -79,6 +80,7 @@ final class HomeMonitor {
     }
 
     private final PeerProbes probes;
+    private final MonitoredCohorts cohorts;
     private final ActorTable<Participation> rounds;
     private final Map<String, Home> homes = new TreeMap<>();
     private final Map<String, MonitoredHomeRow> homeRows = new HashMap<>();
@@ -86,6 +88,7 @@ final class HomeMonitor {
 
     HomeMonitor(StateReader store, PeerProbes probes, ActorTable<Participation> rounds) {
         this.probes = probes;
+        cohorts = new MonitoredCohorts(store);
         this.rounds = rounds;
         Table.MONITORED_HOME.scanRows(store, MonitoredHomeRow.parser(), row -> homeRows.put(row.getHomeId(), row));
         Table.MONITORED_ROUND.scanRows(
@@ -106,7 +109,16 @@ final class HomeMonitor {
         if (round.getRules().has(Feature.WARNINGS)
                 && !round.getHomeId().equals(probes.getHomeId())
                 && !Mutation.HOME_NOT_PROBED.isActive()) {
-            getHome(round.getId()).addRound(new StoredTimers.Timer(window.getEndMillis(), round.getId(), startMillis));
+            if (!round.getRules().has(Feature.CLOSURES) || !cohorts.tryJoin(round, startMillis, getCost(round))) {
+                homes.computeIfAbsent(round.getHomeId(), _ -> new Home())
+                        .addRound(new StoredTimers.Timer(window.getEndMillis(), round.getId(), startMillis));
+            }
+            MonitoredHomeRow previous = homeRows.get(round.getHomeId());
+            if (previous != null
+                    && previous.getLastOutcomeMillis() == nowMillis
+                    && round.getRules().has(Feature.CLOSURES)) {
+                return;
+            }
             MonitoredHomeRow row = MonitoredHomeRow.newBuilder()
                     .setHomeId(round.getHomeId())
                     .setLastOutcomeMillis(nowMillis)
@@ -129,19 +141,21 @@ final class HomeMonitor {
             long lastDueMillis = reachable ? getClearedUntilMillis(homeId) : TimerQueue.NEVER;
             StoredTimers.Timer timer;
             while (work < workLimit && (timer = source.pollDue(lastDueMillis)) != null) {
-                Participation round = Objects.requireNonNull(rounds.find(timer.roundId()));
-                work += ROUND_COST + round.getPledges().getOfferedCount();
+                List<Participation> cohort = Stream.concat(
+                                Stream.of(timer.roundId()), closeCohort(homeId, timer).stream())
+                        .map(roundId -> Objects.requireNonNull(rounds.find(roundId)))
+                        .toList();
+                work += cohort.stream().mapToLong(HomeMonitor::getCost).sum();
                 if (!reachable && nowMillis >= timer.dueMillis()) {
-                    home.removeStart(timer);
+                    endTimer(homeId, home, timer);
                     continue;
                 }
                 (reachable ? home.unmarked : home.marked).addTimer(timer);
-                recorder.accept(
-                        round,
-                        ParticipationEvent.newBuilder()
-                                .setHomeReachabilityChanged(
-                                        HomeReachabilityChanged.newBuilder().setReachable(reachable))
-                                .build());
+                ParticipationEvent event = ParticipationEvent.newBuilder()
+                        .setHomeReachabilityChanged(
+                                HomeReachabilityChanged.newBuilder().setReachable(reachable))
+                        .build();
+                cohort.forEach(round -> recorder.accept(round, event));
             }
             endMonitoring(homeId, home);
             if (getProbeMillis(homeId, home, rules) <= nowMillis) {
@@ -171,13 +185,15 @@ final class HomeMonitor {
     }
 
     long getChargedBytes() {
-        return homes.values().stream().mapToLong(Home::getChargedBytes).sum();
+        return cohorts.getChargedBytes()
+                + homes.values().stream().mapToLong(Home::getChargedBytes).sum();
     }
 
     void captureChanges(List<RowSource> sources) {
         changedHomeRows.forEach(
                 (homeId, row) -> sources.add(output -> output.accept(Table.MONITORED_HOME.encodeRow(row, homeId))));
         changedHomeRows.clear();
+        cohorts.captureChanges(sources);
         for (Home home : homes.values()) {
             home.unmarked.captureChanges(sources);
             home.marked.captureChanges(sources);
@@ -189,12 +205,26 @@ final class HomeMonitor {
         StoredTimers.Timer timer;
         // A retired home never answers, so its rounds stay marked without a timer.
         while (probes.isRetired(homeId) && (timer = home.marked.pollDue(TimerQueue.NEVER)) != null) {
-            home.removeStart(timer);
+            endTimer(homeId, home, timer);
         }
         while (!home.unmarked.isEmpty()
                 && (timer = home.unmarked.pollDue(probes.getAnsweredRequestMillis(homeId))) != null) {
-            home.removeStart(timer);
+            endTimer(homeId, home, timer);
         }
+    }
+
+    private void endTimer(String homeId, Home home, StoredTimers.Timer timer) {
+        home.removeStart(timer);
+        closeCohort(homeId, timer);
+        cohorts.removeCohort(timer.roundId());
+    }
+
+    private List<String> closeCohort(String homeId, StoredTimers.Timer timer) {
+        return cohorts.closeCohort(homeId, timer.roundId(), timer.startMillis(), timer.dueMillis());
+    }
+
+    private static long getCost(Participation round) {
+        return ROUND_COST + (long) round.getPledges().getOfferedCount();
     }
 
     /**

@@ -33,12 +33,8 @@ record MessageDecision(
     }
 
     boolean commitsOrRetainsPledge() {
-        for (int position = 0;
-                deferred != null && position < deferred.resolutions().size();
-                position++) {
-            if (commitsOrRetains(deferred.resolutions().get(position))) {
-                return true;
-            }
+        if (deferred != null) {
+            return deferred.commitsOrRetainsPledge();
         }
         for (PledgeChange change : pledgeChanges) {
             if (change.event() instanceof PledgeEvent.Resolved resolved && commitsOrRetains(resolved)) {
@@ -48,7 +44,7 @@ record MessageDecision(
         return false;
     }
 
-    private static boolean commitsOrRetains(PledgeEvent.Resolved resolution) {
+    static boolean commitsOrRetains(PledgeEvent.Resolved resolution) {
         return resolution.committedKw() > 0 || resolution.disposition() == DISPOSITION_STANDBY;
     }
 }

@@ -34,10 +34,10 @@ final class OutcomeContradictions {
     // The next three are filled when a condition first names one of this organization's own.
 
     /** The committed kW of each pledge, or of its latest replacement. */
-    private final Map<String, Long> committedKwByPledge = new HashMap<>();
+    private Map<String, Long> committedKwByPledge = Map.of();
 
-    private final Map<String, Long> committedKwByResource = new HashMap<>();
-    private final Map<String, Long> defaultRequiredKwByPledge = new HashMap<>();
+    private Map<String, Long> committedKwByResource = Map.of();
+    private Map<String, Long> defaultRequiredKwByPledge = Map.of();
 
     private OutcomeContradictions(
             Participation round,
@@ -142,6 +142,9 @@ final class OutcomeContradictions {
         if (!committedKwByPledge.isEmpty()) {
             return;
         }
+        committedKwByPledge = new HashMap<>();
+        committedKwByResource = new HashMap<>();
+        defaultRequiredKwByPledge = new HashMap<>();
         for (int position = pledges.size() - 1; position >= 0; position--) {
             OwnPledge pledge = pledges.get(position);
             long committedKw = resolutions.get(position).committedKw();

@@ -28,21 +28,14 @@ final class OutcomeDecisions {
 
     static ParticipationEvent decideConditionInputs(Participation round, InboundMessage cause, ConditionInputs inputs)
             throws InvalidMessageException {
-        if (inputs.getSerializedSize()
-                > MAX_INPUT_BYTES_PER_PLEDGE * round.getPledges().getAcceptedCount()) {
-            throw new InvalidMessageException(
-                    "condition_inputs has more than " + MAX_INPUT_BYTES_PER_PLEDGE + " bytes for each pledge");
-        }
+        checkConditionInputs(round, inputs);
         return HomeMessages.createEvent(cause)
                 .setConditionInputsReceived(inputs)
                 .build();
     }
 
     static ParticipationEvent decideConditionalKw(InboundMessage cause, long kw) throws InvalidMessageException {
-        long maxKw = Limits.MAX_PLEDGE_KW * Limits.MAX_PLEDGES_PER_ROUND;
-        if (kw < 1 || kw > maxKw) {
-            throw new InvalidMessageException("conditional_kw=" + kw + " is not from 1 to " + maxKw);
-        }
+        checkConditionalKw(kw);
         return HomeMessages.createEvent(cause).setConditionalKwReceived(kw).build();
     }
 
@@ -111,7 +104,35 @@ final class OutcomeDecisions {
         return new MessageDecision(events, grantChanges, effects.getChanges(), deferred);
     }
 
-    static void checkLogHash(Participation round, ByteString logHash, boolean hasPledges)
+    /** Checks all of {@code entry} but its dispositions and their details. */
+    static void checkEntry(Participation round, ClosureEntry entry) throws InvalidMessageException {
+        if (round.getPledges().getAcceptedCount() == 0) {
+            throw new InvalidMessageException("a closure entry is for a receiver without accepted pledges");
+        }
+        checkLogHash(round, entry.getLogHash(), /* hasPledges= */ true);
+        if (entry.getConditionalKw() != 0) {
+            checkConditionalKw(entry.getConditionalKw());
+        }
+        checkConditionInputs(round, entry.getConditionInputs());
+    }
+
+    private static void checkConditionInputs(Participation round, ConditionInputs inputs)
+            throws InvalidMessageException {
+        if (inputs.getSerializedSize()
+                > MAX_INPUT_BYTES_PER_PLEDGE * round.getPledges().getAcceptedCount()) {
+            throw new InvalidMessageException(
+                    "condition_inputs has more than " + MAX_INPUT_BYTES_PER_PLEDGE + " bytes for each pledge");
+        }
+    }
+
+    private static void checkConditionalKw(long kw) throws InvalidMessageException {
+        long maxKw = Limits.MAX_PLEDGE_KW * Limits.MAX_PLEDGES_PER_ROUND;
+        if (kw < 1 || kw > maxKw) {
+            throw new InvalidMessageException("conditional_kw=" + kw + " is not from 1 to " + maxKw);
+        }
+    }
+
+    private static void checkLogHash(Participation round, ByteString logHash, boolean hasPledges)
             throws InvalidMessageException {
         int hashSize = hasPledges && round.getRules().has(Feature.CERTIFIED_TERMS) ? Hashes.SIZE : 0;
         if (logHash.size() != hashSize) {

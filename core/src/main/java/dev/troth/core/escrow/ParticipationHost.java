@@ -13,6 +13,7 @@ import dev.troth.core.state.WriteOnceIndex;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.RoundOptions;
+import dev.troth.core.view.RoundChanges;
 import dev.troth.core.view.RoundUpdates;
 import dev.troth.proto.Announce;
 import dev.troth.proto.DecidedRoundRow;
@@ -62,6 +63,9 @@ public final class ParticipationHost {
     /** Round ids, keyed by the position, from 1, at which this organization applied the round's outcome. */
     private final WriteOnceIndex<String, DecidedRoundRow> decided;
 
+    /** The last decided rounds, which the next checkpoint adds to {@link #decided}. */
+    private final List<String> unindexedIds = new ArrayList<>();
+
     private final long maxRoundBytes;
     private final int minCommonDeadlineRoundCount;
     /** Of the undecided rounds, by home. */
@@ -69,6 +73,11 @@ public final class ParticipationHost {
 
     /** Of the executing block. */
     private final List<RoundUpdate> updates = new ArrayList<>();
+
+    private final List<String> changedIds = new ArrayList<>();
+    private @Nullable Participation lastChanged;
+    private int homeNoticeCount;
+    private int homeWarningCount;
 
     /** The rounds that have an outcome and an unanswered OutcomeRequest, in the order in which they got both. */
     private final StoredTimers unforwarded = new StoredTimers(Table.UNFORWARDED_OUTCOME);
@@ -184,7 +193,7 @@ public final class ParticipationHost {
         }
         log.append(round, Event.KindCase.PARTICIPATION, logged);
         round.applyEvent(event, log.getHeight());
-        rounds.markChanged(round);
+        markChanged(round);
         if (round.isPartlyAbandoned()) {
             changedLosses.add(round);
         }
@@ -193,21 +202,51 @@ public final class ParticipationHost {
         } else if (!round.getOutcomeRequestedBy().isEmpty() && round.knowsOutcome()) {
             unforwarded.addTimer(new StoredTimers.Timer(log.getTimeMillis(), round.getId()));
         }
-        boolean isParticipant =
-                round.getPledges().getAcceptedCount() > 0 || round.getHomeId().equals(organizationId);
-        RoundUpdate update = RoundUpdates.fromEvent(round.getId(), round.getTerms(), event, isParticipant);
+        if (event.hasOutcomeApplied()) {
+            indexOutcome(round);
+            return;
+        }
+        if (round.getHomeId().equals(organizationId)) {
+            homeNoticeCount += event.hasNoticeReceived() ? 1 : 0;
+            homeWarningCount += event.getWarningReceived().getUnconfirmedOrganizationsCount() > 0 ? 1 : 0;
+        }
+        RoundUpdate update = RoundUpdates.fromEvent(round.getId(), round.getTerms(), event, isParticipant(round));
         if (update != null) {
             updates.add(update);
         }
         if (event.hasAnnounced()) {
             addUndecided(round);
-        } else if (event.hasOutcomeApplied()) {
-            newlyDecided.add(round);
-            if (log.getRules().has(Feature.RETIREMENT)) {
-                deliveryEnd.addRound(round, !log.getRules().has(Feature.COMMITTED_DELIVERY_END));
-            }
-            getBudget(round.getHomeId()).removeRound(round.getTerms());
-            decided.put(Long.toString(++decidedCount), round.getId());
+        }
+    }
+
+    /** Updates the indexes of rounds after {@code round} has applied its {@code outcome_applied}. */
+    void indexOutcome(Participation round) {
+        markChanged(round);
+        updates.add(RoundUpdates.createOutcome(
+                round.getId(), round.getTerms(), Objects.requireNonNull(round.getOutcome()), isParticipant(round)));
+        newlyDecided.add(round);
+        if (log.getRules().has(Feature.RETIREMENT)) {
+            deliveryEnd.addRound(round, !log.getRules().has(Feature.COMMITTED_DELIVERY_END));
+        }
+        getBudget(round.getHomeId()).removeRound(round.getTerms());
+        unindexedIds.add(round.getId());
+        decidedCount++;
+    }
+
+    /** Returns whether {@link #handleAnnounce} is certain to find the memory for a round of {@code homeId} with {@code terms}. */
+    public boolean hasCapacityFor(String homeId, RoundTerms terms, int memberCount) {
+        return getBudget(homeId).hasCapacityFor(terms, memberCount / 2);
+    }
+
+    private boolean isParticipant(Participation round) {
+        return round.getPledges().getAcceptedCount() > 0 || round.getHomeId().equals(organizationId);
+    }
+
+    private void markChanged(Participation round) {
+        rounds.markChanged(round);
+        if (changedIds.isEmpty() || !round.equals(lastChanged)) {
+            changedIds.add(round.getId());
+            lastChanged = round;
         }
     }
 
@@ -223,15 +262,22 @@ public final class ParticipationHost {
                         .toList();
     }
 
-    /** Returns the block's entries of the round feed. */
-    public List<RoundUpdate> endBlock() {
+    public RoundChanges endBlock() {
         changedLosses.clear();
         if (newlyDecided.size() <= MAX_IMMEDIATE_REMOVAL_COUNT) {
             removeDecided();
         }
-        List<RoundUpdate> blockUpdates = List.copyOf(updates);
+        if (changedIds.isEmpty()) {
+            return RoundChanges.NONE;
+        }
+        var changes =
+                new RoundChanges(List.copyOf(updates), List.copyOf(changedIds), homeNoticeCount, homeWarningCount);
         updates.clear();
-        return blockUpdates;
+        changedIds.clear();
+        lastChanged = null;
+        homeNoticeCount = 0;
+        homeWarningCount = 0;
+        return changes;
     }
 
     /** Returns the undecided rounds in priority order. The caller must not change the set. */
@@ -289,13 +335,21 @@ public final class ParticipationHost {
 
     /** Requires {@code 1 <= position <= getDecidedCount()}. */
     public Participation peekDecided(long position) {
-        String roundId = Objects.requireNonNull(decided.find(Long.toString(position)));
+        long index = position - 1 - (decidedCount - unindexedIds.size());
+        String roundId = index >= 0
+                ? unindexedIds.get((int) index)
+                : Objects.requireNonNull(decided.find(Long.toString(position)));
         return Objects.requireNonNull(rounds.peek(roundId));
     }
 
     public void captureChanges(long height, List<RowSource> sources) {
         removeDecided();
         rounds.captureChanges(height, sources);
+        long position = decidedCount - unindexedIds.size();
+        for (String roundId : unindexedIds) {
+            decided.put(Long.toString(++position), roundId);
+        }
+        unindexedIds.clear();
         decided.captureChanges(height, sources);
         unforwarded.captureChanges(sources);
     }

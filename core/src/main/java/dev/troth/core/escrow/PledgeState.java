@@ -5,7 +5,6 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
 import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.codec.PledgeTermsCodec;
 import dev.troth.core.escrow.page.PledgeField;
@@ -19,8 +18,6 @@ import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** Reads one pledge of a page, and the facts that derive from its fields. */
 abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
@@ -55,23 +52,18 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
                 .build();
     }
 
-    /** Skips the condition, which {@link #getTerms} would parse for each effect of an outcome. */
+    // The next three skip the condition, which getTerms would parse for each pledge of an outcome.
+
     final long readPricePerMwh() {
-        if (!hasOptions()) {
-            return 0;
-        }
-        CodedInputStream input = page.getOptions(slot).newCodedInput();
-        try {
-            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-                if (WireFormat.getTagFieldNumber(tag) == PledgeTerms.PRICE_PER_MWH_FIELD_NUMBER) {
-                    return input.readSInt64();
-                }
-                input.skipField(tag);
-            }
-            return 0;
-        } catch (IOException e) {
-            throw new UncheckedIOException("the options of pledge " + getId() + " are corrupt", e);
-        }
+        return CodedInputStream.decodeZigZag64(page.readOption(slot, PledgeTerms.PRICE_PER_MWH_FIELD_NUMBER));
+    }
+
+    final long readMinKw() {
+        return page.readOption(slot, PledgeTerms.MIN_KW_FIELD_NUMBER);
+    }
+
+    final boolean readStandby() {
+        return page.readOption(slot, PledgeTerms.STANDBY_FIELD_NUMBER) != 0;
     }
 
     /** Returns whether the terms have more than a resource, an amount and an escrow class. */

@@ -52,7 +52,7 @@ final class Resolutions {
                     && (!finalized
                             || pledge.isWithdrawn()
                             || round.getTerms().getStandbyKw() == 0
-                            || !pledge.getTerms().getStandby())) {
+                            || !pledge.readStandby())) {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " cannot be retained as standby");
             }
@@ -105,7 +105,7 @@ final class Resolutions {
     }
 
     private static long getMinimumKw(OwnPledge pledge) {
-        long minKw = pledge.getTerms().getMinKw();
+        long minKw = pledge.readMinKw();
         return minKw == 0 ? pledge.getKw() : minKw;
     }
 

@@ -11,6 +11,7 @@ import dev.troth.core.escrow.ParticipationHost;
 import dev.troth.core.escrow.ResourceUsage;
 import dev.troth.core.escrow.Resources;
 import dev.troth.core.organization.OrganizationHost;
+import dev.troth.core.owner.effect.PostponedSummaries;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.registry.RegistryHost;
 import dev.troth.core.round.RoundHost;
@@ -35,6 +36,7 @@ final class Actors {
     final ParticipationHost participations;
     final Resources resources;
     final EscrowHost escrow;
+    final PostponedSummaries summaries;
     final OutcomeForwarding forwarding;
     final RegistryHost registry;
 
@@ -71,6 +73,7 @@ final class Actors {
                 participations::isCommonDeadline);
         registry = new RegistryHost(organizationId, store, log, streams, organization, new ResourceUsage(resources));
         forwarding = new OutcomeForwarding(organizationId, log, streams, participations);
+        summaries = new PostponedSummaries(limits.maxImmediateAppliedCount());
         escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
     }
 
@@ -83,7 +86,9 @@ final class Actors {
     }
 
     long getNextTimerMillis() {
-        return Math.min(rounds.getScheduler().getNextTimerMillis(), escrow.getNextTimerMillis());
+        return Math.min(
+                rounds.getScheduler().getNextTimerMillis(),
+                Math.min(escrow.getNextTimerMillis(), summaries.getNextDueMillis()));
     }
 
     void captureChanges(long height, List<RowSource> sources) {

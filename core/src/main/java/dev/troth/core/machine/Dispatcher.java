@@ -6,11 +6,14 @@ import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ROUND_DECIDED;
 import static dev.troth.proto.StreamControl.STREAM_CONTROL_CLOSE;
 
+import dev.troth.core.actor.BystanderSummaries;
 import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.PlainApplied;
+import dev.troth.core.actor.ScannedOutcome;
+import dev.troth.core.escrow.Participation;
 import dev.troth.core.organization.OrganizationHost;
 import dev.troth.core.owner.effect.ClosureReader;
 import dev.troth.core.rules.Feature;
@@ -49,12 +52,15 @@ final class Dispatcher {
     private final PreparedInput input;
     private final InputPrefetcher prefetcher;
     private final FlowController flow;
-    private final ClosureReader localClosures = new ClosureReader();
+    private final ClosureReader localClosures;
+    private final boolean usesPlainOutcomes;
 
     /** Only a mutation point reads it. */
     private boolean hasRejectedOutcome;
 
-    Dispatcher(Actors actors, PreparedInput input, FlowController flow) {
+    Dispatcher(Actors actors, PreparedInput input, FlowController flow, boolean usesPlainOutcomes) {
+        this.usesPlainOutcomes = usesPlainOutcomes;
+        localClosures = new ClosureReader(actors.organizationId);
         this.flow = flow;
         this.actors = actors;
         this.input = input;
@@ -100,8 +106,12 @@ final class Dispatcher {
     }
 
     void fireTimers() {
+        actors.summaries.applyDue(actors.log.getTimeMillis(), input.getTimerWork(), this::deliverOutcome);
         actors.registry.runPendingSteps(input.inbox.getFederation());
         deliverLocalMessages();
+        if (input.block.getCheckpoint() || actors.organization.getRetirements().findRetiringId() != null) {
+            actors.summaries.applyAll(this::deliverOutcome);
+        }
         if (actors.organization.getRetirements().findRetiringId() != null) {
             if (actors.log.getRules().has(Feature.OUTCOME_FORWARDING)) {
                 actors.streams.recordRetirementEpochs(input.inbox);
@@ -201,7 +211,27 @@ final class Dispatcher {
         switch (message.inbound()) {
             case Inbound offer when message.defect() == null && RegistrySteps.tryRefuseOffer(actors, offer) -> {}
             case InboundMessage parsed when message.defect() != null -> rejectMessage(parsed, message.defect());
-            case InboundMessage parsed -> deliverParsedMessage(parsed, message.entry());
+            case InboundMessage parsed -> {
+                ClosureEntry entry = message.entry();
+                if (entry != null
+                        && parsed.sender().equals(actors.organizationId)
+                        && tryApplyOutcome(
+                                new ScannedOutcome(
+                                        parsed.sender(),
+                                        parsed.sequence(),
+                                        parsed.roundId(),
+                                        parsed.message().getOutcome().getSummary(),
+                                        entry),
+                                actors.log.getHeight())) {
+                    return;
+                }
+                applySummariesBefore(parsed);
+                deliverParsedMessage(parsed, entry);
+            }
+            case ScannedOutcome outcome -> deliverOutcome(outcome, actors.log.getHeight());
+            case BystanderSummaries summaries ->
+                actors.summaries.addSummaries(
+                        summaries, actors.log.getHeight(), actors.log.getTimeMillis(), this::deliverOutcome);
             case PlainApplied applied -> {
                 if (!actors.rounds.tryRecordApplied(applied)) {
                     deliverParsedMessage(applied.parseMessage(), null);
@@ -214,6 +244,54 @@ final class Dispatcher {
                     deliverParsedMessage(plain.parseMessage(), null);
                 }
             }
+        }
+    }
+
+    private void deliverOutcome(ScannedOutcome outcome, long receivedHeight) {
+        if (tryApplyOutcome(outcome, receivedHeight)) {
+            return;
+        }
+        InboundMessage summary = outcome.parseMessage();
+        if (outcome.entry() != null) {
+            deliverParsedMessage(summary, outcome.entry());
+            return;
+        }
+        try {
+            actors.escrow.handleSummary(summary, receivedHeight);
+            flow.onMessageDelivered(summary);
+        } catch (InvalidMessageException e) {
+            rejectMessage(summary, e.getReason());
+        }
+    }
+
+    private boolean tryApplyOutcome(ScannedOutcome outcome, long receivedHeight) {
+        Participation round = usesPlainOutcomes ? actors.escrow.tryApplyOutcome(outcome, receivedHeight) : null;
+        if (round != null) {
+            flow.onOutcomeApplied(round);
+        }
+        return round != null;
+    }
+
+    /** Applies the sender's postponed summaries if {@code inbound} may be valid only after one of them. */
+    private void applySummariesBefore(InboundMessage inbound) {
+        if (actors.summaries.isEmpty() || Mutation.MESSAGE_PASSES_POSTPONED_SUMMARY.isActive()) {
+            return;
+        }
+        StreamMessage message = inbound.message();
+        boolean isDependent = switch (message.getKindCase()) {
+            case ANNOUNCE ->
+                !actors.participations.hasCapacityFor(
+                        inbound.sender(),
+                        message.getAnnounce().getTerms(),
+                        actors.organization.getOrganizationIds().size());
+            case NOTICE, WARNING, STAND_DOWN -> {
+                Participation round = actors.participations.getTable().findResident(inbound.roundId());
+                yield round != null && round.getOutcome() == null;
+            }
+            default -> false;
+        };
+        if (isDependent) {
+            actors.summaries.applyAllOfHome(inbound.sender(), this::deliverOutcome);
         }
     }
 

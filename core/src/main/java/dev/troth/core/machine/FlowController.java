@@ -73,6 +73,14 @@ final class FlowController {
         }
     }
 
+    /** As {@link #onMessageDelivered}, for the outcome of {@code round}. */
+    void onOutcomeApplied(Participation round) {
+        FlowWindows windows = findWindows(round.getHomeId());
+        if (windows != null) {
+            windows.removeReceivedRounds(RoundBudget.estimateBytes(round.getTerms()));
+        }
+    }
+
     /** Returns why a new pledge cannot be offered to {@code homeId} now, or null. */
     @Nullable
     ApiError checkOffer(String homeId, String subject, PledgeTerms terms) {

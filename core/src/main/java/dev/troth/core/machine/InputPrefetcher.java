@@ -4,6 +4,7 @@ import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.PlainApplied;
+import dev.troth.core.actor.ScannedOutcome;
 import dev.troth.core.escrow.EscrowPrefetcher;
 import dev.troth.core.escrow.Participation;
 import dev.troth.core.round.RoundPrefetching;
@@ -48,6 +49,9 @@ final class InputPrefetcher {
             boolean isToHome = inbound.isOffer();
             if (inbound instanceof FastPathPledgeMessage plain) {
                 nameHashes[index] = plain.nameHash();
+            } else if (inbound instanceof ScannedOutcome) {
+                outcomeIds.add(inbound.roundId());
+                continue;
             } else if (inbound instanceof InboundMessage parsed) {
                 nameHashes[index] = parsed.message().getOffer().getName().hashCode();
                 isToHome = InputPreparer.isAddressedToHome(parsed.message());

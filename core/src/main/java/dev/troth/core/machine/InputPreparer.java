@@ -16,6 +16,7 @@ import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.PlainPledgeScanner;
 import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.owner.effect.ClosureReader;
+import dev.troth.core.owner.effect.DeliveryScanner;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WireSchema;
@@ -55,6 +56,7 @@ final class InputPreparer {
     private final @Nullable PlainPledgeScanner scanner;
 
     private final boolean scansApplied;
+    private final boolean scansOutcomes;
     private final List<String> pledgeNames = new ArrayList<>();
     private final List<String> newRoundIds = new ArrayList<>();
 
@@ -62,6 +64,7 @@ final class InputPreparer {
         this.schema = SCHEMAS.apply(rules);
         this.organizationId = organizationId;
         scansApplied = rules.has(Feature.HASHED_APPLIED);
+        scansOutcomes = rules.has(Feature.POSTPONED_SUMMARIES);
         scanner = rules.has(Feature.CERTIFIED_TERMS) ? new PlainPledgeScanner(organizationId) : null;
     }
 
@@ -149,8 +152,20 @@ final class InputPreparer {
         // Each accepted pledge refers to its sender, and one instance per organization makes comparing them cheap.
         String sender = delivery.sender().intern();
         boolean needsAcknowledgement = false;
-        ClosureReader closures = new ClosureReader();
+        ClosureReader closures = new ClosureReader(sender);
+        DeliveryScanner outcomes = scansOutcomes
+                ? new DeliveryScanner(
+                        sender,
+                        delivery.firstSequence(),
+                        delivery.messages(),
+                        closures,
+                        outcome -> messages.add(new PreparedInput.Message(outcome, null)))
+                : null;
         for (int index = 0; index < delivery.messages().size(); index++) {
+            if (outcomes != null && outcomes.tryRead(index)) {
+                needsAcknowledgement = true;
+                continue;
+            }
             long sequence = delivery.firstSequence() + index;
             Inbound plain =
                     scanner == null ? null : scanner.scanMessage(sender, sequence, null, delivery.messages(), index);

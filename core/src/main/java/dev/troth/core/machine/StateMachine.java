@@ -63,6 +63,7 @@ public final class StateMachine {
 
     private long evictedHeight;
     private long heapBudgetBytes;
+    private boolean usesPlainOutcomes = true;
 
     private StateMachine(
             StateReader store, EscrowLimits limits, OrganizationRow organizationRow, MachineRow machineRow) {
@@ -109,7 +110,7 @@ public final class StateMachine {
     public BlockOutput execute(PreparedInput input) {
         beginBlock(input);
         FlowController flow = new FlowController(actors, input.block);
-        Dispatcher dispatcher = new Dispatcher(actors, input, flow);
+        Dispatcher dispatcher = new Dispatcher(actors, input, flow, usesPlainOutcomes);
         dispatcher.deliverMessages();
         List<List<CommandResult>> results = dispatcher.executeCommands();
         dispatcher.fireTimers();
@@ -199,6 +200,11 @@ public final class StateMachine {
 
     public StateQueries getQueries() {
         return new Queries(this);
+    }
+
+    /** Lets a test compare the fast path for outcomes with the general one. No output depends on it. */
+    void disablePlainOutcomes() {
+        usesPlainOutcomes = false;
     }
 
     ResourceViewCache getResourceViews() {

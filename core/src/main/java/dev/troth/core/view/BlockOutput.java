@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param effects one for each {@code effect_issued} event, in the same order
  * @param notices in the order of their events; in the feed, they follow the effects of the same block
  * @param warnings in the order of their events; in the feed, they follow the notices of the same block
- * @param roundUpdates one for each announcement and outcome that this organization applied, in the order of their events
  * @param unforwardedOutcomes the first few outcomes that other members await, for which the leader must submit the receipt
  * @param commonDeadlineMillis a common deadline that is imminent or still has many undecided rounds, or 0; only a
  *     hint for scheduling, which may differ between replicas
@@ -41,7 +40,7 @@ public record BlockOutput(
         List<IssuedEffect> effects,
         List<EffectNotice> notices,
         List<IssuedWarning> warnings,
-        List<RoundUpdate> roundUpdates,
+        RoundChanges roundChanges,
         List<UnforwardedOutcome> unforwardedOutcomes,
         long nextTimerMillis,
         long commonDeadlineMillis,
@@ -52,6 +51,11 @@ public record BlockOutput(
         long offerWindowBytes,
         long remainingBudgetBytes,
         List<RowSource> changedState) {
+    /** Returns the block's entries of the round feed. */
+    public List<RoundUpdate> roundUpdates() {
+        return roundChanges.updates();
+    }
+
     /** Returns what the state can be charged if this organization admits nothing more. */
     public long getMemoryDemandBytes() {
         return chargedBytes + offerWindowBytes;

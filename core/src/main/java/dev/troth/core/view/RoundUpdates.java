@@ -39,9 +39,13 @@ public final class RoundUpdates {
             return createOpening(roundId, terms);
         }
         OutcomeSummary outcome = findOutcome(event);
-        if (outcome == null) {
-            return null;
-        }
+        return outcome == null
+                ? null
+                : createOutcome(roundId, terms, outcome, isParticipant || event.hasOutcomeLearned());
+    }
+
+    public static RoundUpdate createOutcome(
+            String roundId, RoundTerms terms, OutcomeSummary outcome, boolean isParticipant) {
         return RoundUpdate.newBuilder()
                 .setId(roundId)
                 .setStatus(outcome.getStatus())
@@ -51,9 +55,7 @@ public final class RoundUpdates {
                 .setShortfallKw(outcome.getShortfallKw())
                 .setDecidedAtMillis(outcome.getDecidedAtMillis())
                 // An abandoned round may have had pledges that the home never answered.
-                .setBystander(!isParticipant
-                        && event.hasOutcomeApplied()
-                        && outcome.getStatus() != RoundStatus.ROUND_STATUS_ABANDONED)
+                .setBystander(!isParticipant && outcome.getStatus() != RoundStatus.ROUND_STATUS_ABANDONED)
                 .build();
     }
 

@@ -52,7 +52,7 @@ class ReadViewTest extends Scenario {
     @Test
     void keepsTheViewOfAStoredRoundUnchangedByLaterCheckpoints() {
         fillRound();
-        federation.runUntil(DEADLINE + 500);
+        federation.runUntil(DEADLINE + 1_000);
         federation.storeCheckpoints();
         assertThat(federation.getOrganizations()).noneMatch(organization -> organization.isInMemory(ROUND));
         List<RoundView> views = captureViews("", 1_000);

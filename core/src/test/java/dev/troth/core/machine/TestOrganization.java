@@ -167,6 +167,7 @@ final class TestOrganization {
         // The restarted machine never prepares, and must give the same output.
         while (machine.prepareDecisions()) {}
         machine.listBackgroundDecisions().forEach(BackgroundDecision::solveRound);
+        restarted.disablePlainOutcomes();
         BlockOutput restartedOutput =
                 restarted.execute(restarted.prepare(height, block, deliveries, inbox, checkpointHeight));
         assertThat(describeOutput(restartedOutput))
@@ -301,6 +302,7 @@ final class TestOrganization {
                 output.effects(),
                 output.notices(),
                 output.warnings(),
+                output.roundChanges(),
                 output.unforwardedOutcomes(),
                 output.chargedBytes(),
                 output.nextTimerMillis());

@@ -4,10 +4,8 @@ import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.IssuedEffect;
 import dev.troth.proto.EffectNotice;
 import dev.troth.proto.NoticeReason;
-import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.WarningReason;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -52,8 +50,7 @@ public record FeedCounts(
         }
     }
 
-    /** {@code homeEvents} are the block's participation events in the rounds whose home is this organization. */
-    FeedCounts addBlock(BlockOutput output, List<ParticipationEvent> homeEvents) {
+    FeedCounts addBlock(BlockOutput output) {
         long lateCount = output.effects().stream().filter(IssuedEffect::late).count();
         return new FeedCounts(
                 effectCount + output.effects().size(),
@@ -61,16 +58,12 @@ public record FeedCounts(
                 lateCount > 0 ? output.timeMillis() : lastLateEffectMillis,
                 notices.addBlock(
                         output.notices().stream().map(EffectNotice::getReason),
-                        homeEvents.stream()
-                                .filter(ParticipationEvent::hasNoticeReceived)
-                                .count(),
+                        output.roundChanges().homeNoticeCount(),
                         output.timeMillis()),
                 warnings.addBlock(
                         output.warnings().stream()
                                 .map(warning -> warning.shared().getReason()),
-                        homeEvents.stream()
-                                .filter(event -> event.getWarningReceived().getUnconfirmedOrganizationsCount() > 0)
-                                .count(),
+                        output.roundChanges().homeWarningCount(),
                         output.timeMillis()));
     }
 }

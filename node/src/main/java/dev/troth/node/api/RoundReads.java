@@ -1,15 +1,17 @@
 package dev.troth.node.api;
 
+import dev.troth.core.view.RoundChanges;
 import dev.troth.core.view.RoundView;
 import dev.troth.core.view.StateQueries;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.proto.Caller;
-import dev.troth.proto.Event;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.Receipt;
 import dev.troth.proto.Role;
 import dev.troth.proto.Round;
+import dev.troth.proto.RoundStatus;
+import dev.troth.proto.RoundUpdate;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.Identifiers;
 import java.time.Duration;
@@ -85,15 +87,15 @@ final class RoundReads {
         this.waiters = waiters;
     }
 
-    /** Takes a block's participation events, on the API executor. */
-    void signalWaiters(List<Event> events) {
+    /** Call it for each block, on the API executor. */
+    void signalWaiters(RoundChanges changes) {
         if (waiters.isEmpty()) {
             return;
         }
-        for (Event event : events) {
-            waiters.signal(event.getActorId());
-            if (event.getParticipation().hasOutcomeApplied()) {
-                waiters.signal(OUTCOME_KEY_PREFIX + event.getActorId());
+        changes.roundIds().forEach(waiters::signal);
+        for (RoundUpdate update : changes.updates()) {
+            if (update.getStatus() != RoundStatus.ROUND_STATUS_OPEN) {
+                waiters.signal(OUTCOME_KEY_PREFIX + update.getId());
             }
         }
     }

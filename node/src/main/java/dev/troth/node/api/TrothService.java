@@ -61,7 +61,6 @@ import dev.troth.proto.MembershipProof;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.OutcomeBatch;
-import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PledgeResultBatch;
@@ -88,7 +87,6 @@ import dev.troth.proto.Token;
 import dev.troth.proto.WatchOutcomesRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import dev.troth.protocol.ApiException;
-import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -632,16 +630,10 @@ public final class TrothService {
         pledges.onCertified(block);
         effectReads.onCertified(block);
         BlockEvents events = block.output().events();
-        List<Event> roundEvents = events.list(Event.KindCase.PARTICIPATION);
-        roundReads.signalWaiters(roundEvents);
+        roundReads.signalWaiters(block.output().roundChanges());
         roundFeedReads.signalWaiters(block);
         outcomes.publish(block.height(), certifiedAtMillis, block.output().roundUpdates());
-        List<ParticipationEvent> homeEvents = roundEvents.stream()
-                .filter(event ->
-                        Identifiers.getOrganizationId(event.getActorId()).equals(replica.getOrganizationId()))
-                .map(Event::getParticipation)
-                .toList();
-        feedCounts = feedCounts.addBlock(block.output(), homeEvents);
+        feedCounts = feedCounts.addBlock(block.output());
         for (Event event : events.list(Event.KindCase.ORGANIZATION)) {
             if (event.getOrganization().hasTokenRevoked()) {
                 access.endUnauthenticatedCalls();

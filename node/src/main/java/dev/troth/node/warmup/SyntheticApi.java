@@ -44,7 +44,7 @@ final class SyntheticApi implements BlockListener {
         var page = new FeedPage(Integer.MAX_VALUE, /* includesWarnings= */ true);
         effects.read(firstSequence, Long.MAX_VALUE, null, page);
         var _ = page.toResponse("cursor").toByteArray();
-        var _ = block.output().events().list(Event.KindCase.PARTICIPATION);
+        var _ = block.output().events().list(Event.KindCase.ORGANIZATION);
         for (List<CommandResult> results : block.output().results()) {
             for (CommandResult result : results) {
                 if (result instanceof CommandResult.OfRound opened) {

@@ -8,6 +8,7 @@ import dev.troth.core.block.SealedBlock;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.testkit.load.RecordedOrganization.RecordedBlock;
+import dev.troth.testkit.workload.FleetWorkload;
 import dev.troth.testkit.workload.GateWorkload;
 import dev.troth.testkit.workload.Traffic;
 import dev.troth.testkit.workload.Workload;
@@ -41,7 +42,7 @@ final class DeadlineBenchmark {
         this.deadlineMillis = deadlineMillis;
     }
 
-    /** @param gate "plain" or "market" for a {@link GateWorkload} whose effects are acknowledged, or null */
+    /** @param gate "plain" or "market" for a {@link GateWorkload} whose effects are acknowledged, "fleet" for one round of devices, or null */
     static void runPasses(
             Traffic traffic,
             int roundCount,
@@ -54,7 +55,9 @@ final class DeadlineBenchmark {
             case "plain", "market" ->
                 new GateWorkload(1, roundCount, PRELOAD_PLEDGES_PER_SECOND, gate.equals("market"))
                         .create(traffic, GATE_DURATION);
-            default -> throw new IllegalArgumentException("-Dgate=" + gate + " is neither plain nor market");
+            case "fleet" ->
+                FleetWorkload.create(traffic.meanRoundSize(), PRELOAD_PLEDGES_PER_SECOND, GATE_DURATION.dividedBy(2));
+            default -> throw new IllegalArgumentException("-Dgate=" + gate + " is not plain, market or fleet");
         };
         List<String> organizationIds = traffic.organizationIds();
         Supplier<TrafficRecorder.Recording> recorder = () -> TrafficRecorder.recordWorkload(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.view.BlockOutput;
 import dev.troth.core.view.ClosingBacklog;
+import dev.troth.core.view.RoundChanges;
 import dev.troth.ledger.PackedBytes;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.hash.Hashes;
@@ -64,7 +65,7 @@ public final class ScriptedChain {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(),
+                RoundChanges.NONE,
                 List.of(),
                 Long.MAX_VALUE,
                 /* commonDeadlineMillis= */ 0,

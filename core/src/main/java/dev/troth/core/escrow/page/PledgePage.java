@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.troth.core.actor.WireReader;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.StoredBytes;
 import dev.troth.proto.PledgeDetails;
@@ -183,6 +184,23 @@ public final class PledgePage {
     public ByteString getOptions(int slot) {
         int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
         return length == 0 ? ByteString.EMPTY : getRecords(getRecordOffset(slot) + getNameLength(slot), length);
+    }
+
+    /** Returns the varint of the option with {@code fieldNumber}, or 0. May read the store, as {@link #getOptions} does. */
+    public long readOption(int slot, int fieldNumber) {
+        int length = (int) get(slot, PledgeField.OPTIONS_LENGTH);
+        if (length == 0) {
+            return 0;
+        }
+        var reader = released == null
+                ? new WireReader(records, getRecordOffset(slot) + getNameLength(slot), length)
+                : new WireReader(getOptions(slot).toByteArray(), 0, length);
+        while (reader.readField()) {
+            if (reader.getFieldNumber() == fieldNumber) {
+                return reader.getLong();
+            }
+        }
+        return 0;
     }
 
     /** Returns a page that has only the pledge at {@code slot}, at slot 0, and that later changes do not affect. */
