@@ -2,7 +2,6 @@
 
 import http.client
 import socket
-import ssl
 import threading
 import unittest
 from unittest import mock
@@ -41,7 +40,7 @@ class ReadinessTest(unittest.TestCase):
         return connection
 
     def test_leaves_unready_replica_without_awaiting_its_response(self) -> None:
-        transport = Transport(["https://a.test:1", "https://b.test:1"], "secret", mock.Mock(ssl.SSLContext), 0.01, None)
+        transport = Transport(["https://a.test:1", "https://b.test:1"], "secret", mock.Mock(), 0.01, None)
         self.assertEqual(transport.send_request(Request("GET", "/v1/resources/r", "id"), deadline=1), {"id": "b"})
         self.assertTrue(self.was_interrupted)
 
@@ -58,6 +57,6 @@ class ReadinessTest(unittest.TestCase):
             self.assertFalse(monitor.wait_until_cut_off("a.test:1", finished))
 
     def test_returns_response_if_no_thread_can_start(self) -> None:
-        transport = Transport(["https://b.test:1", "https://a.test:1"], "secret", mock.Mock(ssl.SSLContext), 1, None)
+        transport = Transport(["https://b.test:1", "https://a.test:1"], "secret", mock.Mock(), 1, None)
         self.enterContext(mock.patch("threading.Thread.start", side_effect=RuntimeError))
         self.assertEqual(transport.send_request(Request("GET", "/v1/resources/r", "id"), deadline=1), {"id": "b"})

@@ -46,12 +46,14 @@ class MembershipGuard:
         state_directory: str | os.PathLike[str] | None,
         requires_store: bool,
         call_timeout: float,
+        on_proof: Callable[[JsonObject], None],
         addresses: Sequence[str],
         create_connection: ConnectionFactory,
     ) -> None:
         self._history = KeyHistory(federation, organization_id)
         self._store = KeyHistoryStore(self._history, state_directory)
         self._requires_store = requires_store
+        self._on_proof = on_proof
         self._addresses = addresses
         self._other_addresses_timeout = min(_OTHER_ADDRESSES_TIMEOUT_SECONDS, call_timeout / 4)
         self._last_shortfall: str | None = None
@@ -159,6 +161,7 @@ class MembershipGuard:
         require(answer.status == 200, f"HTTP {answer.status}")
         proof = json.loads(answer.body)
         require(isinstance(proof, dict), "the response is not a JSON object")
+        self._on_proof(proof)
         attestations = get_objects(proof, "attestations")
         # They come first, because beside an epoch end that does not verify they show that a stored epoch may be lost.
         tally.add_attestations(attestations)

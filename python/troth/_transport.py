@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode, urlsplit
 
+from ._ca_trust import CaTrust
 from ._connection_pool import ConnectionPool
 from ._membership import ConnectionFactory, MembershipGuard
 from ._readiness import ReadinessMonitor
@@ -81,7 +82,7 @@ class Transport:
         self,
         urls: Sequence[str],
         token: str,
-        ssl_context: ssl.SSLContext,
+        trust: CaTrust,
         failover_timeout: float,
         create_guard: Callable[[Sequence[str], ConnectionFactory], MembershipGuard] | None,
     ) -> None:
@@ -98,7 +99,7 @@ class Transport:
             raise ValueError("token must be one line of printable ASCII characters")
         self._addresses = [urlsplit(url).netloc for url in urls]
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._ssl_context = ssl_context
+        self._trust = trust
         self._failover_timeout = failover_timeout
         self._handshake_timeout = failover_timeout
         self._preferred_index = 0
@@ -109,7 +110,7 @@ class Transport:
 
     def _create_connection(self, address: str, timeout: float = math.inf) -> http.client.HTTPSConnection:
         timeout = min(timeout, self._handshake_timeout)
-        return http.client.HTTPSConnection(address, timeout=timeout, context=self._ssl_context)
+        return http.client.HTTPSConnection(address, timeout=timeout, context=self._trust.ssl_context)
 
     def close(self) -> None:
         self._pool.close()
@@ -195,6 +196,8 @@ class Transport:
             connection.connect()
         except BaseException as error:
             connection.close()
+            if isinstance(error, ssl.SSLCertVerificationError):
+                self._trust.fetch_proof(address, min(max(deadline - time.monotonic(), 0.001), self._handshake_timeout))
             # A replica that refuses connections is no alternative either.
             failed_addresses.add(address)
             if isinstance(error, TimeoutError) and failed_addresses.issuperset(self._addresses):

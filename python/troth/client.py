@@ -3,7 +3,6 @@
 import copy
 import os
 import secrets
-import ssl
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -12,6 +11,7 @@ from typing import Any, Self, cast
 
 from ._batch import BatchCall, BatchMethod
 from ._batch_methods import GetPledges, ReportDeliveries, RespondToEffects, SubmitPledges, get_home_id
+from ._ca_trust import CaTrust
 from ._membership import MembershipGuard
 from ._proofs import BatchCache
 from ._schedule_state import parse_millis
@@ -50,6 +50,7 @@ from .receipts import (
     verify_pledge,
     verify_refusal,
 )
+from .registry import RegistryClient
 
 _MAX_WAIT_SECONDS = 60.0
 _DECIDED_STATUSES = ("FINALIZED", "ABORTED", "ABANDONED")
@@ -94,14 +95,22 @@ class Client:
             raise TypeError(f"federation must come from Federation.load(path), but is a {type(federation).__name__}")
         if timeout <= 0 or failover_timeout <= 0:
             raise ValueError(f"timeout={timeout} and failover_timeout={failover_timeout} must be positive")
-        ssl_context = ssl.create_default_context(cadata=federation.get_ca_certificate(organization_id))
+        trust = CaTrust(federation, organization_id)
         urls = federation.get_urls(organization_id) if urls is None else urls
         create_guard = (
-            partial(MembershipGuard, federation, organization_id, state_directory, not allow_unwritable_state, timeout)
+            partial(
+                MembershipGuard,
+                federation,
+                organization_id,
+                state_directory,
+                not allow_unwritable_state,
+                timeout,
+                trust.apply_proof,
+            )
             if check_membership
             else None
         )
-        self._transport = Transport(urls, token, ssl_context, failover_timeout, create_guard)
+        self._transport = Transport(urls, token, trust, failover_timeout, create_guard)
         self._federation = copy.deepcopy(federation)
         self._organization_id = organization_id
         self._timeout = timeout
@@ -116,12 +125,20 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def put_resource(self, name: str, terms: ResourceTerms, if_version: int = 0) -> Resource:
+    @property
+    def registry(self) -> RegistryClient:
+        """The calls that concern the registry and the meters."""
+        return RegistryClient(self._send_request)
+
+    def put_resource(
+        self, name: str, terms: ResourceTerms, if_version: int = 0, *, meter_ids: Sequence[str] = ()
+    ) -> Resource:
         """Sets all of a resource's terms if it has `if_version`, which is 0 before it exists.
 
         Otherwise it raises INVALID_STATE, unless the terms are equal. So no attempt can undo another write.
+        Up to 1,000 `meter_ids` are leased first, and ID_CONFLICT names the resource that holds one.
         """
-        body = {**terms, "if_version": if_version or 0}
+        body = {**terms, "if_version": if_version or 0, **({"meter_ids": meter_ids} if meter_ids else {})}
         return cast(Resource, self._send_request(Request("PUT", build_target("resources", name), "id", body)))
 
     def prepare_resource_update(self, name: str, changes: ResourceTerms) -> tuple[ResourceTerms, int]:

@@ -121,6 +121,7 @@ class Resource(ResourceTerms):
     energy_balances: NotRequired[list[EnergyBalance]]
     free_kw: NotRequired[int]
     free_shared_kw: NotRequired[int]
+    meter_count: NotRequired[int]
 
 
 class PledgeTerms(TypedDict):
@@ -201,6 +202,7 @@ class RoundTerms(TypedDict, total=False):
     grace: str
     decide_by: str
     confirm_firm_pledges: bool
+    registered_only: bool
     cap_kw: int
     standby_kw: int
     required_kw: int

@@ -18,6 +18,8 @@ import dev.troth.cli.common.TimeOptions;
 import dev.troth.cli.demo.DemoCommand;
 import dev.troth.cli.openadr.OpenAdrCommand;
 import dev.troth.cli.relay.RelayCommand;
+import dev.troth.cli.registry.RegistryCommands;
+import dev.troth.cli.resource.MeterCommand;
 import dev.troth.cli.resource.ResourceCommand;
 import dev.troth.cli.round.CancelCommand;
 import dev.troth.cli.round.EffectsCommand;
@@ -71,6 +73,7 @@ public final class Main {
             ClusterCommand.class,
             NodeCommand.class,
             ResourceCommand.class,
+            MeterCommand.class,
             OpenCommand.class,
             PledgeCommand.class,
             WithdrawCommand.class,
@@ -92,6 +95,7 @@ public final class Main {
             TestToolPlaceholder.Bench.class,
             TestToolPlaceholder.Simulate.class,
             OrganizationCommand.class,
+            RegistryCommands.class,
             FederationCommand.class,
             ReplicaCommand.class,
             BackupCommand.class,

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -43,7 +44,8 @@ final class MembershipFetch {
             String organizationId,
             KeyHistoryStore store,
             List<URI> urls,
-            ChannelFactory factory) {
+            ChannelFactory factory,
+            Consumer<MembershipProof> proofListener) {
         /** Returns an empty string if the server's certificate names no replica of this organization, as a proxy's. */
         String readReplicaId(CallCredentials.RequestInfo request) {
             SSLSession session =
@@ -180,6 +182,7 @@ final class MembershipFetch {
 
         @Override
         public void onMessage(MembershipProof proof) {
+            context.proofListener().accept(proof);
             synchronized (MembershipFetch.this) {
                 try {
                     tally.addProof(proof);

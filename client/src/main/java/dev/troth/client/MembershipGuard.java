@@ -4,6 +4,7 @@ import dev.troth.ledger.key.KeyHistory;
 import dev.troth.ledger.key.KeyHistoryStore;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Federation;
+import dev.troth.proto.MembershipProof;
 import dev.troth.protocol.ApiErrors;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +63,9 @@ final class MembershipGuard implements ReplicaChannel.Guard {
             boolean requiresStore,
             List<URI> urls,
             ChannelFactory factory,
-            Duration callTimeout) {
-        this.context = new MembershipFetch.Context(federation, organizationId, store, urls, factory);
+            Duration callTimeout,
+            Consumer<MembershipProof> proofListener) {
+        this.context = new MembershipFetch.Context(federation, organizationId, store, urls, factory, proofListener);
         this.scheduler = factory.getScheduler();
         this.otherUrlsTimeout = Collections.min(List.of(MAX_OTHER_URLS_TIMEOUT, callTimeout.dividedBy(4)));
         this.history = history;

@@ -71,12 +71,12 @@ record OrganizationTrust(Organization organization, List<X509Certificate> author
         return certificates;
     }
 
-    private static List<X509Certificate> listAuthorities(Organization organization) {
+    static List<X509Certificate> listAuthorities(Organization organization) {
         return parseCertificates(organization.getCaCertificateBytes().toByteArray());
     }
 
     /** Returns an empty list if {@code pem} is malformed. */
-    private static List<X509Certificate> parseCertificates(byte[] pem) {
+    static List<X509Certificate> parseCertificates(byte[] pem) {
         try {
             return CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem)).stream()
                     .map(X509Certificate.class::cast)

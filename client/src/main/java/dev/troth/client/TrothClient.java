@@ -429,6 +429,11 @@ public final class TrothClient implements AutoCloseable {
         return pool.fetchMembership();
     }
 
+    /** Returns the calls that concern the registry and the meters. They need rules version 6. */
+    public RegistryClient getRegistryClient() {
+        return new RegistryClient(this);
+    }
+
     /** Returns every organization that this one has admitted. */
     public CompletableFuture<Federation> getFederation() {
         return read(TrothGrpc.getGetFederationMethod(), GetFederationRequest.getDefaultInstance());
@@ -619,7 +624,7 @@ public final class TrothClient implements AutoCloseable {
         return new BatchCall<>(pool, token, timeout, method).sendItems(items);
     }
 
-    private <Q extends Message, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
+    <Q extends Message, R> CompletableFuture<R> read(MethodDescriptor<Q, R> method, Q request) {
         return readWithWait(method, 0, ignored -> request);
     }
 

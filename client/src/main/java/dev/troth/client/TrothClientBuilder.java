@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -160,14 +159,23 @@ public final class TrothClientBuilder {
                 stateDirectory != null ? stateDirectory : KeyHistoryStore.resolveUserStateDirectory(System.getenv()),
                 federation,
                 own.getId());
-        SslContext sslContext = createSslContext(trust.authorities());
+        var trustManager = new CertifiedCaTrustManager(federation, trust, parsedUrls);
+        SslContext sslContext = createSslContext(trustManager);
         // Every argument is validated before the factory opens its selector.
         var factory = new ChannelFactory(
                 (url, eventLoop) -> ReplicaChannel.createConnection(url, sslContext, eventLoop), scheduler);
         var guard = history == null
                 ? null
                 : new MembershipGuard(
-                        federation, own.getId(), history, store, requiresWritableState, parsedUrls, factory, timeout);
+                        federation,
+                        own.getId(),
+                        history,
+                        store,
+                        requiresWritableState,
+                        parsedUrls,
+                        factory,
+                        timeout,
+                        trustManager::applyProof);
         return new TrothClient(
                 new ReplicaPool(parsedUrls, factory, guard, token, failoverTimeout),
                 token,
@@ -190,9 +198,9 @@ public final class TrothClientBuilder {
         return token;
     }
 
-    private static SslContext createSslContext(List<X509Certificate> authorities) {
+    private static SslContext createSslContext(CertifiedCaTrustManager trustManager) {
         try {
-            return GrpcSslContexts.forClient().trustManager(authorities).build();
+            return GrpcSslContexts.forClient().trustManager(trustManager).build();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot initialize TLS with the CA certificate", e);
         }

@@ -35,6 +35,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +84,8 @@ public final class Node {
         var files = new ReplicaFiles(configFile);
         CompletableFuture<?> signatureLibrary = CompletableFuture.runAsync(files::requireSigningKey);
         NodeConfig config = files.getConfig();
-        TlsIdentity identity = files.readTlsIdentity();
+        var tls = new TlsReloader(files);
+        TlsIdentity identity = tls.getIdentity();
         ReplicaConfig replicaConfig = new ReplicaConfig(
                         files.getFederation(),
                         config.getOrganizationId(),
@@ -96,6 +98,7 @@ public final class Node {
                 .withPeerContacts(config.getPeerContactsList());
         var environment = new ProcessEnvironment(
                 files.getDataDirectory(), files.createMembershipDirectory(), identity, config.getPeerListenAddress());
+        environment.setCaOverrides(tls.getTrusted());
         var historyStores = new HistoryStores(configFile, config);
         environment.setOffloadSettings(historyStores.openStores(files.getFederation(), environment::waitForCompletion));
         historyStores.startWriters();
@@ -113,6 +116,8 @@ public final class Node {
                 config.getOrganizationId(), environment::getWallMillis, loaded.service()::isServing);
         loaded.replica().addListener(clearingMetrics);
         loaded.replica().start();
+        loaded.service().getRegistry().getFollower().setListener(tls::offerRegistry);
+        tls.start(environment::setCaOverrides, environment::setTlsIdentity);
         addDrainHook(loaded.replica(), environment);
         requireUnexpiredCertificate(environment.getExpiryClock(), identity, config);
         if (Boolean.getBoolean(Cluster.BOOTSTRAP_PROPERTY)) {
@@ -123,24 +128,29 @@ public final class Node {
         warmup.startWhenServing(loaded.service()::isServing);
         List<MeterBinder> meters = List.of(
                 clearingMetrics,
-                new CertificateMetrics(identity, files.getFederation(), config.getOrganizationId()),
+                new CertificateMetrics(tls::getIdentity, tls::getTrusted, config.getOrganizationId()),
                 new DiskMetrics(files.getDataDirectory()),
                 new HistoryStoreMetrics(environment.getOffloadSettings(), loaded.replica()::getOffloadedSegmentCount));
         serveApiWhileMember(
                 environment,
                 loaded,
                 config,
-                () -> ApiServer.start(
+                tls,
+                current -> ApiServer.start(
                         loaded.service(),
                         loaded.replica().getStageTimer(),
                         meters,
-                        identity,
+                        current,
                         config.getApiListenAddress()));
     }
 
     /** A client that checks only the CA sends its token to any replica that completes a handshake, so a removed one does not listen. */
     private static void serveApiWhileMember(
-            ProcessEnvironment environment, LoadedReplica loaded, NodeConfig config, Supplier<ApiServer> serverStarter)
+            ProcessEnvironment environment,
+            LoadedReplica loaded,
+            NodeConfig config,
+            TlsReloader tls,
+            Function<TlsIdentity, ApiServer> serverStarter)
             throws InterruptedException {
         Replica replica = loaded.replica();
         environment.monitorStorage(replica::isAwaitingFirstContact);
@@ -151,7 +161,8 @@ public final class Node {
                         config.getReplicaId());
                 environment.monitorStorage(replica::isRevoked);
             }
-            try (ApiServer server = serverStarter.get()) {
+            try (ApiServer server = serverStarter.apply(tls.getIdentity())) {
+                tls.setApiListener(server::setIdentity);
                 closeApiServer = server::close;
                 LOGGER.info(
                         "Started: release={} organization={} replica={} api={}",
@@ -160,6 +171,7 @@ public final class Node {
                         config.getReplicaId(),
                         config.getApiListenAddress());
                 environment.monitorStorage(() -> !replica.isRevoked());
+                tls.setApiListener(_ -> {});
                 closeApiServer = () -> {};
             }
         }

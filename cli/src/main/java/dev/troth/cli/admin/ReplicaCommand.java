@@ -90,7 +90,7 @@ public final class ReplicaCommand {
         public Integer call() {
             new OrganizationDirectory(ConfigFiles.getParent(directory))
                     .renewTlsIdentity(new ReplicaDirectory(directory));
-            spec.commandLine().getOut().println("Renewed " + directory + ". The replica reads it at its next start.");
+            spec.commandLine().getOut().println("Renewed " + directory + ". The replica loads it within a second.");
             return ExitStatus.SUCCESS;
         }
     }

@@ -2,6 +2,7 @@ package dev.troth.cli.cluster;
 
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.StatusText;
+import dev.troth.cli.registry.PracticeRegistrar;
 import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterMonitor;
@@ -111,7 +112,7 @@ public final class ClusterCommand {
 
         @Override
         public Integer call() {
-            Cluster cluster = Cluster.create(directory, shape.toSpec());
+            Cluster cluster = shape.createCluster(directory);
             launchOptions.applyTo(cluster);
             getOut().printf(
                             "Created %d replicas in %s. Their first `troth cluster start` needs --bootstrap%n",
@@ -147,6 +148,7 @@ public final class ClusterCommand {
                 cluster.launch(replicas);
             } else {
                 cluster.start(replicas, timeout);
+                new PracticeRegistrar(cluster).adoptAt(replicas);
             }
             getOut().printf(
                             "%s %s. URLs and admin tokens are in %s%n",
@@ -163,13 +165,14 @@ public final class ClusterCommand {
                     // The release that created the cluster wrote no limit if that version was its default.
                     cluster.limitRules(requestedRules);
                 }
+                shape.createRegistrar(cluster);
                 return cluster;
             }
             if (shape.toSpec().hosts().size() > 1) {
                 // Each host would generate other keys.
                 throw new DeploymentException("run `troth cluster init` once, and copy " + directory + " to each host");
             }
-            return Cluster.create(directory, shape.toSpec());
+            return shape.createCluster(directory);
         }
     }
 

@@ -1,11 +1,13 @@
 package dev.troth.cli.cluster;
 
 import dev.troth.cli.common.RulesOption;
+import dev.troth.cli.registry.PracticeRegistrar;
 import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.DeploymentException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +39,38 @@ final class ShapeOptions {
     @Nullable
     List<String> hosts;
 
+    @Option(
+            names = "--registrar",
+            paramLabel = "ORGANIZATION",
+            description =
+                    "Generate 3 governance keys, of which 2 sign a change, and let every member adopt this registrar. It needs rules version 6, and selects that for a new cluster.")
+    @Nullable
+    String registrarId;
+
+    /** Creates a new cluster's directory. */
+    Cluster createCluster(Path directory) {
+        ClusterSpec spec = toSpec();
+        if (registrarId != null) {
+            PracticeRegistrar.requireSupported(spec, registrarId);
+        }
+        Cluster cluster = Cluster.create(directory, spec);
+        createRegistrar(cluster);
+        return cluster;
+    }
+
+    void createRegistrar(Cluster cluster) {
+        if (registrarId != null) {
+            new PracticeRegistrar(cluster).createIfAbsent(registrarId);
+        }
+    }
+
     ClusterSpec toSpec() {
         return new ClusterSpec(
                 size.getOrganizationCount(DEFAULT_ORGANIZATION_COUNT),
                 size.getReplicaCounts(),
                 Objects.requireNonNullElse(basePort, ClusterSpec.DEFAULT_BASE_PORT),
                 Objects.requireNonNullElse(hosts, List.of(ClusterSpec.LOOPBACK_HOST)),
-                rulesOption.getRules());
+                registrarId != null && rulesOption.findRules() == null ? Rules.VERSION_6 : rulesOption.getRules());
     }
 
     void requireMatch(Cluster cluster) {

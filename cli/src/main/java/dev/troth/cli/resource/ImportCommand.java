@@ -8,8 +8,11 @@ import dev.troth.cli.common.Text;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
 import dev.troth.proto.CheckResourceResponse;
+import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetResourceRequest;
+import dev.troth.proto.LeaseMetersRequest;
 import dev.troth.proto.ListResourcesResponse;
+import dev.troth.proto.MeterChange;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,14 @@ import picocli.CommandLine.Parameters;
 final class ImportCommand extends ClientCommand {
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 2_000;
 
-    @Parameters(paramLabel = "FILE", description = "Columns: name, capacity_kw; optionally zone, product, agents.")
+    /** In meters. It is about half of what an organization lets await its registrar. */
+    private static final int MAX_CONCURRENT_LEASE_WORK = 1_000;
+
+    private static final int LEASE_WORK_PER_ROW = 4;
+
+    @Parameters(
+            paramLabel = "FILE",
+            description = "Columns: name, capacity_kw; optionally zone, product, agents, meter_ids.")
     Path file = Path.of("");
 
     @Option(
@@ -104,7 +115,42 @@ final class ImportCommand extends ClientCommand {
                     out -> ResourceText.printTerms(results, out));
             return ExitStatus.SUCCESS;
         }
+        leaseMeters(client, sheet.rows());
         return putResources(client, changes, results.size() - changes.size());
+    }
+
+    /** Throws unless every row has its meters, so that no resource gets capacity for a meter of another. */
+    private void leaseMeters(TrothClient client, List<ResourceRow> rows) {
+        List<ResourceRow> meteredRows =
+                rows.stream().filter(row -> !row.meterIds().isEmpty()).toList();
+        List<String> errors = new ArrayList<>();
+        for (int start = 0; start < meteredRows.size(); ) {
+            List<CompletableFuture<MeterChange>> results = new ArrayList<>();
+            for (int work = 0; work < MAX_CONCURRENT_LEASE_WORK && start + results.size() < meteredRows.size(); ) {
+                ResourceRow row = meteredRows.get(start + results.size());
+                work += LEASE_WORK_PER_ROW + row.meterIds().size();
+                results.add(client.getRegistryClient()
+                        .leaseMeters(LeaseMetersRequest.newBuilder()
+                                .setName(row.name())
+                                .addAllMeterIds(row.meterIds())
+                                .build()));
+            }
+            for (CompletableFuture<MeterChange> result : results) {
+                String name = meteredRows.get(start++).name();
+                try {
+                    await(result);
+                } catch (ApiException e) {
+                    if (e.getError().getCode() != ErrorCode.ERROR_CODE_ID_CONFLICT) {
+                        throw e;
+                    }
+                    errors.add(name + ": " + Text.formatError(e.getError()));
+                }
+            }
+        }
+        if (!errors.isEmpty()) {
+            throw new IllegalArgumentException(ResourceSheet.describeErrors(file.toString(), errors)
+                    + (errors.size() < meteredRows.size() ? "\nThe meters of the other rows stay leased." : ""));
+        }
     }
 
     /** The listing omits a deleted resource, and a put creates it again only with its version. */

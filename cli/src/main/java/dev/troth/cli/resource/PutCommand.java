@@ -11,10 +11,12 @@ import dev.troth.cli.common.TimeOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
 import dev.troth.core.validation.Defaults;
+import dev.troth.proto.LeaseMetersRequest;
 import dev.troth.proto.PutResourceRequest;
 import dev.troth.proto.Resource;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.protocol.json.InputErrors;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +88,17 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
     @Nullable
     Long expectedVersion;
 
+    @Option(
+            names = "--meter",
+            paramLabel = "ID",
+            split = ",",
+            description = "Meters to lease first, from now on. It keeps those that it has.")
+    List<String> meterIds = new ArrayList<>();
+
+    @Option(names = "--meters-file", paramLabel = "FILE", description = "As --meter, with one id on each line.")
+    @Nullable
+    Path metersFile;
+
     @Mixin
     TimeOptions times = new TimeOptions();
 
@@ -105,23 +118,42 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
         if (version != 0 && version == current.getVersion()) {
             if (resolvedTerms.equals(previousTerms) && listGivenLimits().isEmpty()) {
                 // An admin who puts the ceiling again lifts the limits that an agent has lowered.
-                return printResource(current);
+                return printResource(leaseMeters(client, name) ? await(client.getResourceOrEmpty(name)) : current);
             }
             LimitKind.requireOthersKept(listGivenLimits(), previousTerms, current.getTerms());
             LimitKind.requireGivenApplied(listGivenLimits(), previousTerms, resolvedTerms, current.getTerms());
         }
+        PutResourceRequest request = PutResourceRequest.newBuilder()
+                .setName(name)
+                .setTerms(editedTerms)
+                .setIfVersion(version)
+                .build();
+        if (!meterIds.isEmpty() || metersFile != null) {
+            await(client.checkResource(request));
+        }
+        boolean hasMeters = leaseMeters(client, name);
         try {
-            return printResource(await(client.putResource(PutResourceRequest.newBuilder()
-                    .setName(name)
-                    .setTerms(editedTerms)
-                    .setIfVersion(version)
-                    .build())));
+            Resource result = await(client.putResource(request));
+            return printResource(hasMeters ? await(client.getResourceOrEmpty(name)) : result);
         } catch (UnknownResultException e) {
             getErr().println("troth: " + Text.formatUnknownResult(e));
             getErr().println("troth: repeat the command with --if-version=" + version
                     + ", so that it cannot undo a later change");
             return ExitStatus.UNKNOWN_RESULT;
         }
+    }
+
+    /** Returns whether the command names any meter. */
+    private boolean leaseMeters(TrothClient client, String name) {
+        List<String> ids = MeterCommand.readMeterIds(meterIds, metersFile);
+        if (!ids.isEmpty()) {
+            await(client.getRegistryClient()
+                    .leaseMeters(LeaseMetersRequest.newBuilder()
+                            .setName(name)
+                            .addAllMeterIds(ids)
+                            .build()));
+        }
+        return !ids.isEmpty();
     }
 
     private Set<LimitKind> listGivenLimits() {

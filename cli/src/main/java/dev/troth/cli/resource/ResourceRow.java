@@ -11,7 +11,16 @@ record ResourceRow(
         long capacityKw,
         @Nullable String product,
         @Nullable String zone,
-        @Nullable List<String> agents) {
+        @Nullable List<String> agents,
+        List<String> meterIds) {
+    ResourceRow(
+            String name,
+            long capacityKw,
+            @Nullable String product,
+            @Nullable String zone,
+            @Nullable List<String> agents) {
+        this(name, capacityKw, product, zone, agents, List.of());
+    }
 
     /** What an empty cell does to a term that is set. */
     enum EmptyCells {

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
 
     /** What exports and people write for an empty cell. Each is also a valid name. */
     private static final Pattern PLACEHOLDER = Pattern.compile("(?i)[._-]+|null|none|nan|n\\.a\\.?");
+
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d\\.\\d+[Ee]\\d+");
 
     private static final Pattern POWER_TITLE = Pattern.compile("\\D*([kmg]w|watt)\\D*");
     private static final String SECOND_HEADER_ERROR =
@@ -74,6 +77,7 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         private final Map<String, ResourceRow> rows = new LinkedHashMap<>();
         private final List<String> errors = new ArrayList<>();
         private final Set<String> otherOrganizationIds = new LinkedHashSet<>();
+        private final Map<String, String> namesByMeterId = new HashMap<>();
         private int otherRowCount;
 
         RowParser(String fileName, String organizationId, @Nullable Character decimalMark) {
@@ -205,7 +209,8 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                     parseCapacityKw(header, cells),
                     product,
                     requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
-                    agents == null ? null : parseAgents(agents));
+                    agents == null ? null : parseNames("agent", agents),
+                    parseMeterIds(name, Objects.requireNonNullElse(header.findCell(cells, Column.METER_IDS), "")));
             ResourceRow earlier = rows.putIfAbsent(name, row);
             if (earlier != null && !earlier.equals(row)) {
                 throw new IllegalArgumentException("name '" + name + "' appears earlier with other values");
@@ -242,20 +247,37 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
         }
 
-        private static List<String> parseAgents(String cell) {
-            List<String> agents = Pattern.compile("[,;\\r\\n]")
+        private static List<String> parseNames(String column, String cell) {
+            List<String> names = Pattern.compile("[,;\\r\\n]")
                     .splitAsStream(cell)
                     .map(String::strip)
-                    .filter(agent -> !agent.isEmpty())
+                    .filter(name -> !name.isEmpty())
                     .toList();
-            for (String agent : agents) {
-                if (agent.contains(" ")) {
-                    throw new IllegalArgumentException("agent " + InputErrors.quote(agent)
+            for (String name : names) {
+                if (name.contains(" ")) {
+                    throw new IllegalArgumentException(column + " " + InputErrors.quote(name)
                             + " has a space; write one name without spaces, or separate several with ';'");
                 }
-                requireOptionalName("agent", agent);
+                requireOptionalName(column, name);
             }
-            return agents;
+            return names;
+        }
+
+        private List<String> parseMeterIds(String name, String cell) {
+            List<String> meterIds =
+                    parseNames("meter", cell).stream().distinct().toList();
+            for (String meterId : meterIds) {
+                if (ROUNDED_NUMBER.matcher(meterId).matches()) {
+                    throw new IllegalArgumentException("meter '" + meterId
+                            + "' is a number that a spreadsheet has rounded; format the column as text");
+                }
+                String otherName = namesByMeterId.putIfAbsent(meterId, name);
+                if (otherName != null && !otherName.equals(name)) {
+                    throw new IllegalArgumentException(
+                            "meter '" + meterId + "' appears earlier, for resource " + otherName);
+                }
+            }
+            return meterIds;
         }
 
         private static @Nullable String requireOptionalName(String column, @Nullable String cell) {

@@ -46,6 +46,9 @@ final class ResourceText {
         } else {
             printTerms(List.of(resource), out);
         }
+        if (resource.getMeterCount() > 0) {
+            out.println("Leased meters: " + resource.getMeterCount());
+        }
         printEnergyBudgets(resource, out);
         if (resource.getEscrowCount() > 0) {
             out.println();

@@ -26,7 +26,8 @@ final class SheetHeader {
         CAPACITY_MW("capacitymw"),
         PRODUCT("product"),
         ZONE("zone"),
-        AGENTS("agents", "agent");
+        AGENTS("agents", "agent"),
+        METER_IDS("meterids", "meterid");
 
         @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
         private final List<String> spellings;

@@ -108,6 +108,13 @@ public final class OpenCommand extends RoundCommand {
             description = "Close one round trip sooner, at the risk of counting a plant that is cut off.")
     boolean skipFirmConfirmation;
 
+    @Option(
+            names = "--registered-only",
+            negatable = true,
+            description = "Take only resources with leased meters. Default: yes, if the home has adopted a registrar.")
+    @Nullable
+    Boolean registeredOnly;
+
     @Mixin
     TimeOptions times = new TimeOptions();
 
@@ -128,6 +135,9 @@ public final class OpenCommand extends RoundCommand {
                 .setConfirmFirmPledges(!skipFirmConfirmation);
         if (maxPricePerMwh != null) {
             terms.setMaxPricePerMwh(maxPricePerMwh);
+        }
+        if (registeredOnly != null) {
+            terms.setRegisteredOnly(registeredOnly);
         }
         if (decideBy != null) {
             terms.setDecideByMillis(times.resolveMillis("--decide-by", decideBy));

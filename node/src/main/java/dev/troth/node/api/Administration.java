@@ -181,13 +181,7 @@ final class Administration {
                     commands.requireValid(Command.newBuilder()
                             .setAddOrganization(organization)
                             .build());
-                    String defect = Federations.findConnectionDefect(organization);
-                    if (defect == null) {
-                        defect = environment.getNetwork().findCaDefect(organization);
-                    }
-                    if (defect != null) {
-                        throw InputErrors.create(defect);
-                    }
+                    requireConnectable(organization);
                     return replica.read(false, _ -> true);
                 })
                 .thenCompose(_ -> {
@@ -201,6 +195,16 @@ final class Administration {
                             caller, Permission.ADMINISTER, Command.newBuilder().setAddOrganization(organization));
                 })
                 .thenApply(_ -> organization);
+    }
+
+    void requireConnectable(Organization organization) {
+        String defect = Federations.findConnectionDefect(organization);
+        if (defect == null) {
+            defect = environment.getNetwork().findCaDefect(organization);
+        }
+        if (defect != null) {
+            throw InputErrors.create(defect);
+        }
     }
 
     CompletableFuture<Retirement> retireOrganization(Caller caller, RetireOrganizationRequest request) {

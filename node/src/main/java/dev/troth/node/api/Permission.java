@@ -19,6 +19,7 @@ enum Permission {
     /** The state machine lets an operator only decline, or withdraw as a part of an outage. */
     RESPOND("respond to an effect"),
     EXPORT("export a round"),
+    READ_METER("read the leases of any meter"),
     READ_LOG("read blocks"),
     ADMINISTER("administer the organization");
 
@@ -45,7 +46,7 @@ enum Permission {
                     case MANAGE_ROUNDS -> role == ROLE_OPERATOR;
                     case USE_RESOURCES -> role == ROLE_AGENT;
                     case RESPOND -> role == ROLE_AGENT || role == ROLE_OPERATOR;
-                    case EXPORT -> role == ROLE_OPERATOR || role == ROLE_AUDITOR;
+                    case EXPORT, READ_METER -> role == ROLE_OPERATOR || role == ROLE_AUDITOR;
                     case READ_LOG -> role == ROLE_AUDITOR;
                     case ADMINISTER -> false;
                 };

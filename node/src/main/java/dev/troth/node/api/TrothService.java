@@ -20,6 +20,7 @@ import dev.troth.node.replica.Replica;
 import dev.troth.node.replica.ReplicaConfig;
 import dev.troth.node.replica.ReplicaService;
 import dev.troth.node.runtime.Environment;
+import dev.troth.node.runtime.Network;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.BundleChunk;
 import dev.troth.proto.Caller;
@@ -104,6 +105,7 @@ import java.util.function.Supplier;
 public final class TrothService {
     private final ReplicaService replica;
     private final ReplicaConfig config;
+    private final Network network;
     private final SerialExecutor executor;
     private final ApiMemory memory = new ApiMemory();
     private final AdmissionControl admission = memory.getRequestPool();
@@ -116,6 +118,7 @@ public final class TrothService {
     private final AccessControl access;
     private final CommandRunner commands;
     private final Administration administration;
+    private final RegistryService registry;
     private final PledgeDispatcher pledges;
 
     private final PledgeDecoder decoder;
@@ -135,6 +138,7 @@ public final class TrothService {
     public TrothService(Environment environment, Replica replica) {
         this.replica = replica;
         config = replica.getConfig();
+        network = environment.getNetwork();
         executor = environment.createExecutor("api");
         scans = new ScanQueue(executor);
         parser = new FairExecutor(environment.createExecutor("api-parse"));
@@ -170,6 +174,9 @@ public final class TrothService {
                 new Administration(environment, replica, replica.getConfig().signingKeys(), tokens, access, commands);
         WaitRegistry roundWaiters = new WaitRegistry(environment, executor);
         ReceiptReader receipts = new ReceiptReader(replica, environment.createExecutor("api-receipts"));
+        var registryFollower = new RegistryFollower(environment, executor, replica, replica.getStateReader(), receipts);
+        registryFollower.refreshIfStored();
+        registry = new RegistryService(replica, network, access, commands, administration, registryFollower);
         pledges = new PledgeDispatcher(environment, executor, replica, receipts, roundWaiters, heap);
 
         SerialExecutor bulkExecutor = environment.createExecutor("api-bulk");
@@ -223,6 +230,7 @@ public final class TrothService {
         replica.addListener(block -> scopes.applyPuts(block.height(), AgentGrants.listPuts(block)));
         replica.addListener(eligibilities);
         replica.addListener(roundFeed);
+        replica.addListener(registryFollower);
         replica.addListener(block -> {
             long certifiedAtMillis = environment.getWallMillis();
             executor.execute(() -> onCertified(block, certifiedAtMillis));
@@ -269,7 +277,16 @@ public final class TrothService {
 
     /** Takes no token. */
     public CompletableFuture<MembershipProof> proveMembership(ProveMembershipRequest request) {
-        return replica.proveMembership(request);
+        Receipt caReceipt = registry.getFollower().findCaReceipt();
+        CompletableFuture<MembershipProof> proof = replica.proveMembership(request);
+        return caReceipt == null
+                ? proof
+                : proof.thenApply(
+                        found -> found.toBuilder().setCaReceipt(caReceipt).build());
+    }
+
+    public RegistryService getRegistry() {
+        return registry;
     }
 
     public boolean isServing() {
@@ -281,8 +298,15 @@ public final class TrothService {
         return time.getBlockMillis();
     }
 
+    /** The lease of {@code meter_ids} comes first, so that no capacity is added for a meter that another resource holds. */
     public CompletableFuture<Resource> putResource(Caller caller, PutResourceRequest request) {
-        return commands.putResource(caller, request);
+        return request.getMeterIdsCount() == 0
+                ? commands.putResource(caller, request)
+                : checkResource(caller, request)
+                        .thenCompose(_ -> registry.leaseMeters(caller, RegistryService.createLease(request)))
+                        .thenCompose(_ -> commands.putResource(
+                                caller, request.toBuilder().clearMeterIds().build()))
+                        .thenCompose(registry::addMeterCount);
     }
 
     public CompletableFuture<Resource> deleteResource(Caller caller, DeleteResourceRequest request) {
@@ -297,16 +321,19 @@ public final class TrothService {
 
     public CompletableFuture<CheckResourceResponse> checkResource(Caller caller, PutResourceRequest request) {
         long costBytes = REQUEST_COST + request.getSerializedSize();
-        return access.runRead(
-                caller,
-                Permission.USE_RESOURCES,
-                costBytes,
-                () -> stateReads.checkResource(caller, request, heap.getFreeBytes(), scans));
+        return access.runRead(caller, Permission.USE_RESOURCES, costBytes, () -> {
+            registry.requireValidMeters(caller, request);
+            return stateReads.checkResource(
+                    caller, request.toBuilder().clearMeterIds().build(), heap.getFreeBytes(), scans);
+        });
     }
 
     public CompletableFuture<Resource> getResource(Caller caller, GetResourceRequest request) {
         return access.runRead(
-                caller, Permission.READ, RequestCosts.VIEW_COST, () -> stateReads.getResource(caller, request));
+                caller,
+                Permission.READ,
+                RequestCosts.VIEW_COST,
+                () -> stateReads.getResource(caller, request).thenCompose(registry::addMeterCount));
     }
 
     public CompletableFuture<ListResourcesResponse> listResources(Caller caller, ListResourcesRequest request) {
@@ -545,7 +572,7 @@ public final class TrothService {
         Federation logged = requireNonNull(replica.getHistory().getChainState())
                 .getInboxState()
                 .getFederation();
-        Federation.Builder federation = config.applyConfiguredCas(logged).toBuilder();
+        Federation.Builder federation = network.applyCaOverrides(config.applyConfiguredCas(logged)).toBuilder();
         for (Organization.Builder organization : federation.getOrganizationsBuilderList()) {
             organization.setKeySet(MemberAddresses.correctAddresses(
                     organization.getId(), organization.getKeySet(), config.federation()));

@@ -274,8 +274,13 @@ public final class Cluster {
                 .collect(Collectors.joining());
     }
 
-    private void writeSummary() {
+    /** Call it after a change of the federation file. */
+    public void writeCaFile() {
         ConfigFiles.writePublic(getCaFile(), readCaCertificates());
+    }
+
+    private void writeSummary() {
+        writeCaFile();
         var summary = ClusterSummary.newBuilder()
                 .setCaFile(getCaFile().toString())
                 .setFederationFile(getFederationFile().toString());

@@ -3,7 +3,9 @@ package dev.troth.node.deployment;
 import com.google.protobuf.ByteString;
 import dev.troth.ledger.hash.Hashes;
 import dev.troth.node.tls.CertificateAuthority;
+import dev.troth.node.tls.FederationTrustManager;
 import dev.troth.proto.Caller;
+import dev.troth.proto.Federation;
 import dev.troth.proto.KeySet;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
@@ -98,6 +100,15 @@ public record OrganizationDirectory(Path path) {
                 config, readAuthority().issue(config.getReplicaId(), listTlsHosts(replica.getAddress())));
     }
 
+    /** Returns whether the latest CA has issued the certificate of {@code replica}. */
+    public boolean hasLatestTlsIdentity(ReplicaDirectory replica) {
+        Organization latest = readOrganization().toBuilder()
+                .setCaCertificate(listCaCertificates().getFirst())
+                .build();
+        return FederationTrustManager.hasIssuer(
+                Federation.newBuilder().addOrganizations(latest).build(), replica.readTlsCertificate());
+    }
+
     public Path getPublicFile() {
         return path.resolve(PUBLIC_FILE);
     }
@@ -122,7 +133,7 @@ public record OrganizationDirectory(Path path) {
     }
 
     /** Returns them in PEM, the latest first. */
-    private List<String> listCaCertificates() {
+    public List<String> listCaCertificates() {
         return List.of(readOrganization().getCaCertificate().split("(?=-----BEGIN CERTIFICATE-----)"));
     }
 

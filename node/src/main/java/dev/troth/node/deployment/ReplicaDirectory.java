@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -137,6 +138,11 @@ public record ReplicaDirectory(Path path) {
     /** Stores a new signing key beside the existing ones. The replica uses it once a key set names it. */
     public SigningKey addSigningKey() {
         return addSigningKey(readConfig());
+    }
+
+    X509Certificate readTlsCertificate() {
+        return new TlsIdentity(ConfigFiles.read(path.resolve(readConfig().getTlsCertificateFile())), "")
+                .parseCertificate();
     }
 
     void writeTlsIdentity(NodeConfig config, TlsIdentity identity) {

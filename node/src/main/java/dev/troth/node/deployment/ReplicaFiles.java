@@ -19,9 +19,11 @@ import dev.troth.proto.Command;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.MemberRecord;
 import dev.troth.proto.NodeConfig;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PeerContact;
+import dev.troth.proto.Registry;
 import dev.troth.proto.Role;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
@@ -31,12 +33,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files that a {@code node.json} names, and refuses those that do not belong together. */
@@ -44,6 +51,7 @@ public final class ReplicaFiles {
     /** In the data directory: the federation's id, and the organization with its initial keys. */
     private static final String OWNER_FILE = "owner.json";
 
+    private static final String RECORDS_FILE = "certified-cas.json";
     private static final String DEFAULT_MEMBERSHIP_DIRECTORY = "membership";
 
     private final Path configFile;
@@ -131,6 +139,11 @@ public final class ReplicaFiles {
      * checks the expiry, which needs the group's time.
      */
     public TlsIdentity readTlsIdentity() {
+        return readTlsIdentity(federation);
+    }
+
+    /** As above, with the CAs of {@code trusted}. */
+    public TlsIdentity readTlsIdentity(Federation trusted) {
         Path certificateFile = resolvePath("tls_certificate_file", config.getTlsCertificateFile());
         Path keyFile = resolvePath("tls_key_file", config.getTlsKeyFile());
         var identity = new TlsIdentity(ConfigFiles.read(certificateFile), ConfigFiles.read(keyFile));
@@ -145,12 +158,69 @@ public final class ReplicaFiles {
                 throw new DeploymentException(certificateFile + " names " + actual + ", expected " + expected);
             }
             FederationTrustManager.verifyIssuer(
-                    federation, certificate, certificate.getNotBefore().toInstant());
+                    trusted, certificate, certificate.getNotBefore().toInstant());
         } catch (CertificateException e) {
             throw new DeploymentException(
                     certificateFile + " does not match " + federationFile + ": " + e.getMessage());
         }
         return identity;
+    }
+
+    /** Returns a value that changes whenever the certificate, its key or the federation file does. */
+    public String describeTlsFileVersions() {
+        return Stream.of(
+                        federationFile,
+                        resolvePath("tls_certificate_file", config.getTlsCertificateFile()),
+                        resolvePath("tls_key_file", config.getTlsKeyFile()))
+                .map(ReplicaFiles::describeFileVersion)
+                .collect(Collectors.joining(","));
+    }
+
+    private static String describeFileVersion(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+        } catch (IOException _) {
+            return "";
+        }
+    }
+
+    /** Returns the federation file as it is now. Throws unless it is of the same federation, and its CAs are well-formed. */
+    public Federation rereadFederation() {
+        Federation current =
+                Json.readFile(federationFile, Federation.newBuilder()).build();
+        if (!current.getId().equals(federation.getId())
+                || KeySets.findInitialKeySet(current, config.getOrganizationId()) == null) {
+            throw new DeploymentException(federationFile + " has another id, or does not list this organization");
+        }
+        for (Organization organization : current.getOrganizationsList()) {
+            String defect = FederationTrustManager.findCaDefect(organization);
+            if (defect != null) {
+                throw new DeploymentException(federationFile + ": " + defect);
+            }
+        }
+        return current;
+    }
+
+    /** Returns the members' records with a CA, which a start needs before it has the log. The log restores a damaged file. */
+    public Map<String, MemberRecord> readCertifiedRecords() {
+        Map<String, MemberRecord> recordsById = new TreeMap<>();
+        try {
+            Registry stored = Json.readFile(getDataDirectory().resolve(RECORDS_FILE), Registry.newBuilder())
+                    .build();
+            if (stored.getFederationId().equals(federation.getId())) {
+                stored.getMembersList().forEach(member -> recordsById.put(member.getId(), member.getRecord()));
+            }
+            return recordsById;
+        } catch (ApiException _) {
+            return recordsById;
+        }
+    }
+
+    public void writeCertifiedRecords(Map<String, MemberRecord> recordsById) {
+        Registry.Builder stored = Registry.newBuilder().setFederationId(federation.getId());
+        recordsById.forEach((id, record) -> stored.addMembersBuilder().setId(id).setRecord(record));
+        ConfigFiles.writePublic(getDataDirectory().resolve(RECORDS_FILE), stored);
     }
 
     public List<SigningKey> readSigningKeys() {

@@ -20,6 +20,7 @@ import dev.troth.node.store.TableFiles;
 import dev.troth.node.tls.ExpiryClock;
 import dev.troth.node.tls.KeyProofs;
 import dev.troth.node.tls.TlsIdentity;
+import dev.troth.proto.Federation;
 import dev.troth.protocol.json.InputErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -236,6 +237,14 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
 
     public ExpiryClock getExpiryClock() {
         return network.getExpiryClock();
+    }
+
+    public void setCaOverrides(Federation latest) {
+        network.setCaOverrides(latest);
+    }
+
+    public void setTlsIdentity(TlsIdentity identity) {
+        network.setIdentity(identity);
     }
 
     public void setKeyProofs(KeyProofs proofs) {

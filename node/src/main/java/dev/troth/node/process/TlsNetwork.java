@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -93,9 +94,8 @@ final class TlsNetwork implements Network, AutoCloseable {
     private final ConnectTimeouts connectTimeouts = new ConnectTimeouts();
     private final String listenAddress;
     private final Consumer<Throwable> failureHandler;
-    private final SslContext serverContext;
-    private final SslContext clientContext;
-    private final SslContext keyProofContext;
+    private final Map<Channel, RemoteEnd> authenticatedChannels = new ConcurrentHashMap<>();
+    private volatile Contexts contexts;
     private final String ownOrganizationId;
     private final EventLoopExecutor groupLoop;
     private final EventLoopExecutor peerLoop;
@@ -109,24 +109,57 @@ final class TlsNetwork implements Network, AutoCloseable {
             TlsIdentity identity, String listenAddress, Consumer<Throwable> failureHandler, InstantSource localClock) {
         this.listenAddress = listenAddress;
         this.failureHandler = failureHandler;
-        var key = identity.parsePrivateKey();
         var certificate = identity.parseCertificate();
         this.expiryClock = new ExpiryClock(localClock, certificate);
         this.provisionalTrust = new ProvisionalTrust(expiryClock, certificate);
         this.trustManager = new FederationTrustManager(provisionalTrust::selectValidationTime);
-        this.serverContext = buildContext(SslContextBuilder.forServer(key, certificate)
-                .clientAuth(ClientAuth.REQUIRE)
-                .applicationProtocolConfig(KeyProofExchange.PROTOCOL));
-        this.clientContext = buildClientContext(identity, ApplicationProtocolConfig.DISABLED);
-        this.keyProofContext = buildClientContext(identity, KeyProofExchange.PROTOCOL);
+        this.contexts = buildContexts(identity);
         this.groupLoop = EventLoopExecutor.create("troth-network-group", failureHandler);
         this.peerLoop = EventLoopExecutor.create("troth-network-peers", failureHandler);
-        this.ownOrganizationId = readOrganizationId(certificate);
+        this.ownOrganizationId = readName(certificate).organizationId();
     }
 
     @Override
     public void setFederation(Federation federation) {
         trustManager.setFederation(federation);
+    }
+
+    /** Trusts the CAs of {@code latest} from now on, and closes the connections that a dropped CA authenticated. */
+    void setCaOverrides(Federation latest) {
+        trustManager.setOverrides(latest);
+        authenticatedChannels.forEach((channel, remote) -> {
+            if (!trustManager.hasIssuer(remote.certificate())) {
+                channel.close();
+            }
+        });
+    }
+
+    /** Closes every connection, so that none still rests on the former certificate when its CA is dropped. */
+    void setIdentity(TlsIdentity identity) {
+        contexts = buildContexts(identity);
+        provisionalTrust.setOwnCertificate(contexts.certificate());
+        List.copyOf(authenticatedChannels.keySet()).forEach(Channel::close);
+    }
+
+    @Override
+    public Federation applyCaOverrides(Federation federation) {
+        return trustManager.applyOverrides(federation);
+    }
+
+    @Override
+    public List<String> listUncertifiedMembers(Organization own) {
+        Federation federation = Federation.newBuilder().addOrganizations(own).build();
+        return Stream.concat(
+                        Stream.of(contexts.certificate()),
+                        authenticatedChannels.values().stream()
+                                .filter(remote -> remote.isDialed()
+                                        && remote.name().organizationId().equals(ownOrganizationId))
+                                .map(RemoteEnd::certificate))
+                .filter(certificate -> !FederationTrustManager.hasIssuer(federation, certificate))
+                .map(certificate -> readName(certificate).replicaId())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     @Override
@@ -142,7 +175,7 @@ final class TlsNetwork implements Network, AutoCloseable {
                 .group(peerLoop.eventLoop())
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(serverContext, null, (channel, remote) -> {
+                .childHandler(createInitializer(() -> contexts.server(), null, (channel, remote) -> {
                     limiter.markAuthenticated(channel);
                     acceptChannel(channel, remote, acceptor);
                 }));
@@ -162,7 +195,8 @@ final class TlsNetwork implements Network, AutoCloseable {
         EventLoopExecutor executor = getExecutor(target.name());
         var connection = new TlsConnection(target.name(), executor, () -> sending, listener);
         var dialer = new Dialer(connection, executor, connectTimeouts);
-        Bootstrap bootstrap = createBootstrap(clientContext, target, (channel, _) -> dialer.onAuthenticated(channel));
+        Bootstrap bootstrap =
+                createBootstrap(contexts.client(), target, (channel, _) -> dialer.onAuthenticated(channel));
         // A DNS lookup blocks, so it runs on neither the caller's thread nor an event loop.
         Thread.startVirtualThread(() -> {
             try {
@@ -241,12 +275,23 @@ final class TlsNetwork implements Network, AutoCloseable {
                 }));
     }
 
-    private static String readOrganizationId(X509Certificate certificate) {
+    private static ReplicaName readName(X509Certificate certificate) {
         try {
-            return ReplicaName.fromCertificate(certificate).organizationId();
+            return ReplicaName.fromCertificate(certificate);
         } catch (CertificateException e) {
             throw new IllegalArgumentException("cannot use the TLS certificate: " + e.getMessage(), e);
         }
+    }
+
+    private Contexts buildContexts(TlsIdentity identity) {
+        X509Certificate certificate = identity.parseCertificate();
+        return new Contexts(
+                certificate,
+                buildContext(SslContextBuilder.forServer(identity.parsePrivateKey(), certificate)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .applicationProtocolConfig(KeyProofExchange.PROTOCOL)),
+                buildClientContext(identity, ApplicationProtocolConfig.DISABLED),
+                buildClientContext(identity, KeyProofExchange.PROTOCOL));
     }
 
     private SslContext buildContext(SslContextBuilder builder) {
@@ -274,21 +319,25 @@ final class TlsNetwork implements Network, AutoCloseable {
                 .group(getExecutor(target.name()).eventLoop())
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ConnectTimeouts.MAX_TIMEOUT_MILLIS)
-                .handler(createInitializer(context, target, onAuthenticated));
+                .handler(createInitializer(() -> context, target, onAuthenticated));
     }
 
     private ChannelInitializer<Channel> createInitializer(
-            SslContext context, @Nullable Target target, BiConsumer<Channel, ReplicaName> onAuthenticated) {
+            Supplier<SslContext> context, @Nullable Target target, BiConsumer<Channel, ReplicaName> onAuthenticated) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setOptions(SOCKET_OPTIONS);
                 channel.pipeline()
-                        .addLast(context.newHandler(channel.alloc()))
+                        .addLast(context.get().newHandler(channel.alloc()))
                         .addLast(HANDSHAKE_HANDLER, new HandshakeHandler(target, onAuthenticated));
             }
         };
     }
+
+    private record Contexts(X509Certificate certificate, SslContext server, SslContext client, SslContext keyProof) {}
+
+    private record RemoteEnd(ReplicaName name, X509Certificate certificate, boolean isDialed) {}
 
     /** The replica that an outbound connection must reach. */
     private record Target(ReplicaName name, String address, boolean isForKeyProof) {}
@@ -326,10 +375,12 @@ final class TlsNetwork implements Network, AutoCloseable {
                 } else {
                     if (target != null && provisionalTrust.needsProof(certificate)) {
                         var proofTarget = new Target(name, target.address(), /* isForKeyProof= */ true);
-                        createBootstrap(keyProofContext, proofTarget, (_, _) -> {})
+                        createBootstrap(contexts.keyProof(), proofTarget, (_, _) -> {})
                                 .connect(channel.remoteAddress());
                     }
                     if (enforceExpiry(context, certificate, false)) {
+                        authenticatedChannels.put(channel, new RemoteEnd(name, certificate, target != null));
+                        channel.closeFuture().addListener(_ -> authenticatedChannels.remove(channel));
                         onAuthenticated.accept(channel, name);
                     }
                 }

@@ -1,6 +1,7 @@
 package dev.troth.node.replica;
 
 import dev.troth.core.rules.Rules;
+import dev.troth.ledger.key.CertifiedCas;
 import dev.troth.ledger.key.SigningKey;
 import dev.troth.node.replication.LogOptions;
 import dev.troth.proto.Federation;
@@ -111,14 +112,7 @@ public record ReplicaConfig(
      * The file takes precedence so that a CA can be replaced: no log or proof depends on one.
      */
     public Federation applyConfiguredCas(Federation admitted) {
-        Federation.Builder trusted = admitted.toBuilder();
-        for (Organization.Builder organization : trusted.getOrganizationsBuilderList()) {
-            federation.getOrganizationsList().stream()
-                    .filter(configured -> configured.getId().equals(organization.getId()))
-                    .findFirst()
-                    .ifPresent(configured -> organization.setCaCertificate(configured.getCaCertificate()));
-        }
-        return trusted.build();
+        return CertifiedCas.replaceCas(admitted, federation);
     }
 
     KeySet getInitialKeySet() {

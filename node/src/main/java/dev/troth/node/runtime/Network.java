@@ -2,6 +2,7 @@ package dev.troth.node.runtime;
 
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,6 +17,16 @@ public interface Network {
 
     /** Sets the organizations whose certificate authorities are trusted for new connections. */
     void setFederation(Federation federation);
+
+    /** Returns {@code federation} with the CAs that have replaced its own since the replica read its configuration. */
+    default Federation applyCaOverrides(Federation federation) {
+        return federation;
+    }
+
+    /** Returns the replicas of this group, among this one and those that it has dialed, that the CAs of {@code own} would exclude. */
+    default List<String> listUncertifiedMembers(Organization own) {
+        return List.of();
+    }
 
     /** Returns why this network could not use the CAs of {@code organization}, or null. */
     default @Nullable String findCaDefect(Organization organization) {

@@ -11,13 +11,17 @@ import java.util.function.Supplier;
  */
 public final class ExpiryClock implements InstantSource {
     private final InstantSource localClock;
-    private final X509Certificate ownCertificate;
+    private volatile X509Certificate ownCertificate;
     private volatile Supplier<OptionalLong> groupClock = OptionalLong::empty;
     private volatile InstantSource blockClock = InstantSource.fixed(Instant.EPOCH);
 
     public ExpiryClock(InstantSource localClock, X509Certificate ownCertificate) {
         this.localClock = localClock;
         this.ownCertificate = ownCertificate;
+    }
+
+    public void setOwnCertificate(X509Certificate certificate) {
+        ownCertificate = certificate;
     }
 
     /** {@code clock} returns milliseconds since the Unix epoch, or nothing while the group's time is unknown. */

@@ -1,7 +1,9 @@
 package dev.troth.node.tls;
 
+import dev.troth.ledger.key.CertifiedCas;
 import dev.troth.ledger.key.ReplicaName;
 import dev.troth.proto.Federation;
+import dev.troth.proto.MemberRecord;
 import dev.troth.proto.Organization;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidator;
@@ -14,7 +16,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FederationTrustManager implements X509TrustManager {
     private volatile Federation federation = Federation.getDefaultInstance();
+    private volatile Federation overrides = Federation.getDefaultInstance();
 
     private final ValidationClock clock;
 
@@ -54,8 +59,60 @@ public final class FederationTrustManager implements X509TrustManager {
         }
     }
 
-    public void setFederation(Federation federation) {
-        this.federation = federation;
+    /** Returns {@code file} with the CAs that its organizations, and any others, have certified. A malformed CA is ignored. */
+    public static Federation applyRecords(Federation file, Map<String, MemberRecord> recordsById) {
+        Map<String, Organization> organizations = new LinkedHashMap<>();
+        file.getOrganizationsList().forEach(listed -> organizations.put(listed.getId(), listed));
+        recordsById.forEach((id, record) -> {
+            Organization certified = Organization.newBuilder()
+                    .setId(id)
+                    .setCaCertificate(record.getCaCertificate())
+                    .build();
+            if (findCaDefect(certified) == null) {
+                organizations.merge(id, certified, FederationTrustManager::mergeAuthorities);
+            }
+        });
+        return file.toBuilder()
+                .clearOrganizations()
+                .addAllOrganizations(organizations.values())
+                .build();
+    }
+
+    private static Organization mergeAuthorities(Organization listed, Organization certified) {
+        List<X509Certificate> merged = CertifiedCas.mergeAuthorities(
+                findCaDefect(listed) == null ? Pem.parseCertificates(listed.getCaCertificate()) : List.of(),
+                Pem.parseCertificates(certified.getCaCertificate()));
+        return listed.toBuilder()
+                .setCaCertificate(merged.stream().map(Pem::encodeCertificate).collect(Collectors.joining()))
+                .build();
+    }
+
+    public synchronized void setFederation(Federation federation) {
+        this.federation = applyOverrides(federation);
+    }
+
+    /** The CAs of the organizations in {@code latest} replace those of {@link #setFederation}. It admits no organization. */
+    public synchronized void setOverrides(Federation latest) {
+        overrides = latest;
+        federation = applyOverrides(federation);
+    }
+
+    public Federation applyOverrides(Federation admitted) {
+        return CertifiedCas.replaceCas(admitted, overrides);
+    }
+
+    /** Returns whether a current CA has issued {@code certificate}, whatever its expiry. */
+    public boolean hasIssuer(X509Certificate certificate) {
+        return hasIssuer(federation, certificate);
+    }
+
+    public static boolean hasIssuer(Federation federation, X509Certificate certificate) {
+        try {
+            verifyIssuer(federation, certificate, certificate.getNotBefore().toInstant());
+            return true;
+        } catch (CertificateException _) {
+            return false;
+        }
     }
 
     @Override

@@ -27,6 +27,14 @@ final class Pem {
         return encode("CERTIFICATE", der);
     }
 
+    static String encodeCertificate(X509Certificate certificate) {
+        try {
+            return encodeCertificate(certificate.getEncoded());
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException("cannot encode the certificate: " + e.getMessage(), e);
+        }
+    }
+
     static String encodePrivateKey(PrivateKey key) {
         return encode("PRIVATE KEY", key.getEncoded());
     }

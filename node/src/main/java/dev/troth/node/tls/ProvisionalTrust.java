@@ -25,7 +25,7 @@ public final class ProvisionalTrust {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProvisionalTrust.class);
 
     private final ExpiryClock clock;
-    private final X509Certificate ownCertificate;
+    private volatile X509Certificate ownCertificate;
     /** The seemingly expired certificates whose servers have proven a member's signing key, by replica ID. */
     private final Map<String, X509Certificate> serverCertificates = new ConcurrentHashMap<>();
 
@@ -40,6 +40,11 @@ public final class ProvisionalTrust {
     /** {@code predicate} returns whether a set of replica IDs contains a majority of the members. */
     public void setMajorityPredicate(Predicate<Set<String>> predicate) {
         isMajority = predicate;
+    }
+
+    public void setOwnCertificate(X509Certificate certificate) {
+        ownCertificate = certificate;
+        clock.setOwnCertificate(certificate);
     }
 
     /** Call it before the first connection. */

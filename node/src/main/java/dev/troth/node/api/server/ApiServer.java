@@ -22,11 +22,13 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.spi.context.storage.ContextLocal;
 import io.vertx.ext.web.Router;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +56,10 @@ public final class ApiServer implements AutoCloseable {
 
     private final Vertx vertx;
 
-    private ApiServer(Vertx vertx) {
+    private final List<HttpServer> servers;
+
+    private ApiServer(Vertx vertx, List<HttpServer> servers) {
+        this.servers = servers;
         this.vertx = vertx;
     }
 
@@ -89,13 +95,15 @@ public final class ApiServer implements AutoCloseable {
         meterBinders.forEach(metrics::addMeters);
         stageTimer.setListener(metrics.createStageRecorder());
         Set<StreamLimit> busyConnections = ConcurrentHashMap.newKeySet();
+        List<HttpServer> servers = new CopyOnWriteArrayList<>();
         Supplier<Deployable> listener = () -> _ -> Future.all(addresses.stream()
                 .map(address -> vertx.createHttpServer(options)
                         .connectionHandler(connection ->
                                 configureConnection(connection, service.getMemory(), limiter, busyConnections))
                         .invalidRequestHandler(HttpRoutes::rejectInvalidRequest)
                         .requestHandler(createHandler(vertx, service, metrics))
-                        .listen(address.getPort(), address.getAddress().getHostAddress()))
+                        .listen(address.getPort(), address.getAddress().getHostAddress())
+                        .onSuccess(servers::add))
                 .toList());
         try {
             vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
@@ -106,7 +114,13 @@ public final class ApiServer implements AutoCloseable {
             vertx.close().await();
             throw createListenError(listenAddress, e.getCause());
         }
-        return new ApiServer(vertx);
+        return new ApiServer(vertx, servers);
+    }
+
+    /** New connections get {@code identity}. Open ones stay. */
+    public void setIdentity(TlsIdentity identity) {
+        ServerSSLOptions options = createOptions(identity).getSslOptions();
+        servers.forEach(server -> server.updateSSLOptions(options).await());
     }
 
     @Override

@@ -8,6 +8,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import com.google.protobuf.Message;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.CancelRoundRequest;
+import dev.troth.proto.ChangeCaRequest;
 import dev.troth.proto.CreateTokenRequest;
 import dev.troth.proto.DeclareDiskIntactRequest;
 import dev.troth.proto.DeclineResourceRequest;
@@ -15,14 +16,18 @@ import dev.troth.proto.DeleteResourceRequest;
 import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.GetAdmissionRequest;
 import dev.troth.proto.GetFederationRequest;
+import dev.troth.proto.GetMeterRequest;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetPledgesRequest;
+import dev.troth.proto.GetRegistryRequest;
 import dev.troth.proto.GetResourceRequest;
 import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.GetStatusRequest;
 import dev.troth.proto.KeySet;
+import dev.troth.proto.LeaseMetersRequest;
 import dev.troth.proto.ListBlocksRequest;
 import dev.troth.proto.ListEffectsRequest;
+import dev.troth.proto.ListMetersRequest;
 import dev.troth.proto.ListPledgesRequest;
 import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
@@ -33,6 +38,8 @@ import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
 import dev.troth.proto.PledgeBatch;
 import dev.troth.proto.PutResourceRequest;
+import dev.troth.proto.Registrar;
+import dev.troth.proto.ReleaseMetersRequest;
 import dev.troth.proto.ReportDeliveriesRequest;
 import dev.troth.proto.ReportDeliveryRequest;
 import dev.troth.proto.RespondToEffectRequest;
@@ -41,6 +48,7 @@ import dev.troth.proto.RestoreResourceRequest;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.RevokeTokenRequest;
 import dev.troth.proto.ScrubArchiveRequest;
+import dev.troth.proto.SignedChange;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.WithdrawPledgeRequest;
 import io.vertx.core.http.HttpMethod;
@@ -213,6 +221,54 @@ final class Endpoints {
                     "/v1/archive/scrub",
                     ScrubArchiveRequest.getDefaultInstance(),
                     TrothService::scrubArchive),
+            create(
+                    "GetRegistry",
+                    GET,
+                    "/v1/registry",
+                    GetRegistryRequest.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().getRegistry(caller, request)),
+            create(
+                    "AdoptRegistrar",
+                    PUT,
+                    "/v1/registry/registrar",
+                    Registrar.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().adoptRegistrar(caller, request)),
+            create(
+                    "SubmitRegistryChange",
+                    POST,
+                    "/v1/registry/changes",
+                    SignedChange.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().submitChange(caller, request)),
+            create(
+                    "ChangeCa",
+                    PUT,
+                    "/v1/registry/ca",
+                    ChangeCaRequest.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().changeCa(caller, request)),
+            create(
+                    "LeaseMeters",
+                    POST,
+                    RESOURCE + "/meters/lease",
+                    LeaseMetersRequest.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().leaseMeters(caller, request)),
+            create(
+                    "ReleaseMeters",
+                    POST,
+                    RESOURCE + "/meters/release",
+                    ReleaseMetersRequest.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().releaseMeters(caller, request)),
+            create(
+                    "ListMeters",
+                    GET,
+                    RESOURCE + "/meters",
+                    ListMetersRequest.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().listMeters(caller, request)),
+            create(
+                    "GetMeter",
+                    GET,
+                    "/v1/meters/{id}",
+                    GetMeterRequest.getDefaultInstance(),
+                    (service, caller, request) -> service.getRegistry().getMeter(caller, request)),
             create("ListBlocks", GET, "/v1/blocks", ListBlocksRequest.getDefaultInstance(), TrothService::listBlocks));
 
     /** Answers GetStatus for a client's probe, which an idle agent sends six times a second. */
