@@ -62,6 +62,10 @@ public enum Check {
     HARD_LIMITS,
     /** A round is abandoned only if its home is retired, what the home could commit stays consumed, and the audience is warned. */
     RETIREMENT,
+    /** Every member applies the same changes, each once and with enough signatures, and a suspension takes effect. */
+    REGISTRY,
+    /** A meter is leased to one resource at a time, a pledge lies within its leases, and no meter in use is released. */
+    METERS,
     /** The hashes of a round's terms, events and outcome are the true ones. */
     CERTIFIED_TERMS,
     /** From rules version 6, a decision's block sends each member its part, in order, and the member logs that part. */

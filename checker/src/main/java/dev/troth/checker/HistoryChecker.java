@@ -156,6 +156,8 @@ public final class HistoryChecker {
             new StreamingCheck(models, checks, mode.epochBytes())
                     .checkLogs(history, consumers -> readLogs(logs, models, consumers, violations));
         }
+        RegistryModel.compareMembers(models, violations);
+        MeterModel.compareOwners(models, violations);
         return checks.createReport(models.values().stream()
                 .mapToLong(model -> model.log.getHeight())
                 .sum());

@@ -42,6 +42,8 @@ final class OrganizationModel {
     final EffectModel effects;
     final HomeModel home;
     final RetirementModel retirements;
+    final RegistryModel registry;
+    final MeterModel meters;
     final LogSummary log;
 
     private final OwnerReachabilityChecker owners;
@@ -64,6 +66,8 @@ final class OrganizationModel {
         this.expander = new OutcomeExpander(
                 defect -> violations.add(Check.EFFECTS_MATCH_OUTCOME, "at %s, %s", log.organizationId, defect));
         this.retirements = new RetirementModel(id, violations);
+        this.registry = new RegistryModel(id, violations);
+        this.meters = new MeterModel(this, registry, violations);
         this.home = new HomeModel(id, violations);
         this.owners = new OwnerReachabilityChecker(log, home.probes, retirements, violations);
         this.homes = new HomeReachabilityChecker(log, home.probes, violations);
@@ -78,6 +82,8 @@ final class OrganizationModel {
         block.events().forEach(this::checkEventSequence);
         List<Event> events = expander.expandEvents(block.events());
         for (Event event : events) {
+            registry.applyEvent(event);
+            meters.applyEvent(event);
             switch (event.getKindCase()) {
                 case ROUND -> applyRoundEvent(event.getActorId(), event.getRound(), context);
                 case ESCROW -> escrow.apply(event.getActorId(), event.getEscrow(), context);

@@ -41,11 +41,12 @@ final class CallErrors {
 
     /** Returns false only if no connection was established, so that the request cannot have executed. */
     static boolean mayHaveBeenSent(Status status) {
-        return !hasCause(status, ConnectException.class) && !isUntrustedServer(status);
+        return !hasCause(status, ConnectException.class) && !hasCause(status, CertificateException.class);
     }
 
     static boolean isUntrustedServer(Status status) {
-        return hasCause(status, CertificateException.class);
+        return hasCause(status, CertificateException.class)
+                && !hasCause(status, CertifiedCaTrustManager.PendingCaException.class);
     }
 
     /** Returns the error of a write that {@code cause} ended without a definite result. */

@@ -25,7 +25,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
@@ -40,6 +40,16 @@ import javax.net.ssl.X509ExtendedTrustManager;
 final class CertifiedCaTrustManager extends X509ExtendedTrustManager {
     private static final Duration FETCH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RESULT_VALIDITY = Duration.ofSeconds(10);
+
+    /** The server's certificate is not trusted, but the client is still asking whether a certified CA has issued it. */
+    static final class PendingCaException extends CertificateException {
+        private static final long serialVersionUID = 1L;
+
+        PendingCaException(CertificateException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
 
     private final Federation federation;
     private final String organizationId;
@@ -47,12 +57,14 @@ final class CertifiedCaTrustManager extends X509ExtendedTrustManager {
     /** Those that the federation file does not list, such as a load balancer's. */
     private final List<X509Certificate> fixedAuthorities;
 
-    private final Semaphore fetchPermit = new Semaphore(1);
     private volatile X509ExtendedTrustManager delegate;
 
     // Guarded by this.
     private List<X509Certificate> ownAuthorities;
     private ByteString appliedMessage = ByteString.EMPTY;
+    private boolean isFetching;
+    private boolean hasFetched;
+    private long lastFetchEndNanos;
 
     CertifiedCaTrustManager(Federation federation, OrganizationTrust trust, List<URI> urls) {
         this.federation = federation;
@@ -96,14 +108,16 @@ final class CertifiedCaTrustManager extends X509ExtendedTrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authenticationType, SSLEngine engine)
             throws CertificateException {
+        X509ExtendedTrustManager used = delegate;
         try {
-            delegate.checkServerTrusted(chain, authenticationType, engine);
+            used.checkServerTrusted(chain, authenticationType, engine);
         } catch (CertificateException exception) {
             // Only a replica of this organization can have a certified CA.
             ReplicaName name = ReplicaName.findInCertificate(chain[0]);
-            if (name != null && name.organizationId().equals(organizationId) && fetchPermit.tryAcquire()) {
-                urls.forEach(url -> Thread.startVirtualThread(() -> fetchProof(url)));
-                ReplicaPool.runLater(fetchPermit::release, FETCH_INTERVAL.toMillis());
+            if (name != null
+                    && name.organizationId().equals(organizationId)
+                    && (requestFetch() || !used.equals(delegate))) {
+                throw new PendingCaException(exception);
             }
             throw exception;
         }
@@ -140,6 +154,25 @@ final class CertifiedCaTrustManager extends X509ExtendedTrustManager {
     @Override
     public X509Certificate[] getAcceptedIssuers() {
         return delegate.getAcceptedIssuers();
+    }
+
+    /** Returns whether the failed handshake may succeed soon, which it does not if a recent fetch has not helped. */
+    private synchronized boolean requestFetch() {
+        long idleNanos = hasFetched ? System.nanoTime() - lastFetchEndNanos : Long.MAX_VALUE;
+        if (!isFetching && idleNanos >= FETCH_INTERVAL.toNanos()) {
+            isFetching = true;
+            CompletableFuture<?>[] fetches = urls.stream()
+                    .map(url -> CompletableFuture.runAsync(() -> fetchProof(url), Thread::startVirtualThread))
+                    .toArray(CompletableFuture<?>[]::new);
+            var unused = CompletableFuture.allOf(fetches).whenComplete((result, failure) -> endFetch());
+        }
+        return idleNanos >= RESULT_VALIDITY.toNanos();
+    }
+
+    private synchronized void endFetch() {
+        isFetching = false;
+        hasFetched = true;
+        lastFetchEndNanos = System.nanoTime();
     }
 
     private void fetchProof(URI url) {

@@ -69,6 +69,7 @@ public final class CrossLogAudit {
             entry.log().learnedOutcomes.forEach((roundId, summary) -> checkAppliedOutcome(entry, roundId, summary));
             entry.log().pledges.forEach((pledgeId, pledge) -> checkPledgeOfOwner(entry, pledgeId, pledge));
         }
+        MeterLog.checkMeters(entries.values().stream().map(AuditedLog::log).toList(), violations);
         List<String> missingIds = federation.getOrganizationsList().stream()
                 .map(Organization::getId)
                 .filter(id -> !entries.containsKey(id))

@@ -96,6 +96,7 @@ public final class OrganizationLog {
     /** By retired peer: the height of its last block whose messages were executed. */
     final Map<String, Long> lastExecutedHeights = new HashMap<>();
 
+    final MeterLog meters = new MeterLog();
     final List<Violation> violations = new ArrayList<>();
     private final Map<String, Window> windowsByRound = new HashMap<>();
     private final Set<String> closedRoundIds = new HashSet<>();
@@ -120,6 +121,7 @@ public final class OrganizationLog {
     void addBlock(SealedBlock block, List<Event> events) {
         for (Event event : expander.expandEvents(events)) {
             addEvent(event);
+            meters.addEvent(event);
             if (event.getOrganization().hasRetirementChanged()) {
                 addRetirement(event.getOrganization().getRetirementChanged(), block);
             }

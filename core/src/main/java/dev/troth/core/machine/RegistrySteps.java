@@ -37,7 +37,11 @@ final class RegistrySteps {
     static @Nullable ApiError checkPledge(Actors actors, String homeId, SubmitPledgeRequest request) {
         Participation round = actors.participations.getTable().find(request.getRoundId());
         RoundTerms terms = Objects.requireNonNull(round).getTerms();
-        return actors.registry.checkPledge(homeId, terms, request.getTerms().getResource(), terms.getWindow());
+        return actors.registry.checkPledge(
+                homeId,
+                terms,
+                request.getTerms().getResource(),
+                request.getTerms().hasWindow() ? request.getTerms().getWindow() : terms.getWindow());
     }
 
     /** Refuses an offer of a suspended member, which may not know of its suspension yet. Returns whether it did. */

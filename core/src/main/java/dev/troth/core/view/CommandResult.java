@@ -25,7 +25,7 @@ public sealed interface CommandResult {
     record OfResource(Resource resource, List<String> addedAgents, List<String> removedAgents, long reservedUntilMillis)
             implements CommandResult {}
 
-    /** @param pendingNumber of the request that the registrar has yet to answer, or 0 if the change is complete */
+    /** {@code pendingNumber} is that of the request that the registrar has yet to answer, or 0 if the change is complete. */
     record OfMeters(MeterChange change, long pendingNumber) implements CommandResult {}
 
     record OfToken(Token token) implements CommandResult {}

@@ -34,6 +34,7 @@ final class Reconfigurations {
     private final SortedMap<String, String> proceduresByOrganization = new TreeMap<>();
     private final Set<String> organizationsWithReplacement = new HashSet<>();
     private boolean organizationAdded;
+    private @Nullable RegistryWorkload registry;
 
     Reconfigurations(RunContext context, SimulatedFederation federation, Workload workload, DataLossBudget budget) {
         this.context = context;
@@ -41,6 +42,11 @@ final class Reconfigurations {
         this.federation = federation;
         this.workload = workload;
         this.budget = budget;
+    }
+
+    /** Lets the registrar admit a new organization. */
+    void setRegistry(RegistryWorkload registryWorkload) {
+        registry = registryWorkload;
     }
 
     List<Fault> listFaults() {
@@ -250,6 +256,11 @@ final class Reconfigurations {
         SimulatedOrganization added = federation.createOrganization();
         federation.startOrganization(added);
         workload.addOrganization(added);
+        if (registry != null) {
+            registry.admitOrganization(added);
+            onDone.run();
+            return;
+        }
         for (SimulatedOrganization existing : remaining) {
             context.schedule(
                     choices.drawDuration(10, 3_000),

@@ -33,6 +33,7 @@ public final class Scenario {
     private static final int PRUNING_PROBE_SEED_INTERVAL = 23;
     private static final int CONTINGENCY_PROBE_SEED_INTERVAL = 7;
     private static final int RETIREMENT_PROBE_SEED_INTERVAL = 5;
+    private static final int REGISTRY_SEED_INTERVAL = 12;
     private static final int RULES_SEED_INTERVAL = 6;
 
     private final RunContext context;
@@ -47,6 +48,7 @@ public final class Scenario {
     private final FaultTargetSelector victims;
     private final NetworkFaults networkFaults;
     private final @Nullable RulesUpgrades upgrades;
+    private @Nullable RegistryWorkload registry;
 
     /**
      * The summary of a run that passed.
@@ -137,11 +139,21 @@ public final class Scenario {
         if (upgrades != null) {
             upgrades.start();
         }
+        // These are half of the seeds that start with the newest rules.
+        if (upgrades == null && context.getSimulation().getSeed() % REGISTRY_SEED_INTERVAL == 5) {
+            registry = new RegistryWorkload(context, federation, workload);
+            reconfigurations.setRegistry(registry);
+            workload.enableRegisteredRounds();
+            registry.start();
+        }
         schedule.start();
         context.getSimulation().runFor(Duration.ofSeconds(isLong ? 50 : 10));
         context.recordStep("healing", "");
         workload.stop();
         schedule.stop();
+        if (registry != null) {
+            registry.stop();
+        }
     }
 
     private List<Fault> listFaults() {
@@ -163,6 +175,10 @@ public final class Scenario {
     /** The faulty organization keeps sending until the probe has passed: it must block no other stream. */
     private void waitUntilRecovered() {
         context.runUntilClear(this::describeUnfinishedRecovery, LIVENESS_TIMEOUT);
+        RegistryWorkload running = registry;
+        if (running != null) {
+            context.runUntilClear(() -> running.describeUnfinishedWork(LIVENESS_TIMEOUT), LIVENESS_TIMEOUT);
+        }
         var probe = new LivenessProbe(
                 context,
                 workload.getClients(),
@@ -244,7 +260,7 @@ public final class Scenario {
                 .withFaultyOrganization(FaultyOrganization.ID)
                 .withSettledBy(settledByMillis);
         // Every replica has already executed every block, so one more replay is worth its cost only in some runs.
-        boolean replays = choices.drawChance(0.1);
+        boolean replays = choices.drawChance(0.1) || registry != null;
         CheckReport report = (replays ? checker.withReplay(LogReplay::new) : checker).check(history, logs.listLogs());
         if (!report.isCorrect()) {
             throw context.createFailure(report.toString());

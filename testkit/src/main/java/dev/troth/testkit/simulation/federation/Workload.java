@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Opens cohorts of rounds that share a deadline and compete for the same resources, and pledges into them. */
@@ -34,6 +35,7 @@ final class Workload {
     private final List<OrganizationClient> clients = new ArrayList<>();
     private final List<String> roundIds = new ArrayList<>();
     private int nameCount;
+    private boolean hasRegisteredRounds;
     private boolean stopped;
 
     Workload(RunContext context, History history) {
@@ -53,6 +55,17 @@ final class Workload {
         for (int index = 0; index < resourcesPerOrganization; index++) {
             putResource(client, index);
         }
+    }
+
+    List<String> listResourceNames() {
+        return IntStream.range(0, resourcesPerOrganization)
+                .mapToObj(Workload::getResourceName)
+                .toList();
+    }
+
+    /** From now on, some rounds take only resources with leased meters. */
+    void enableRegisteredRounds() {
+        hasRegisteredRounds = true;
     }
 
     List<OrganizationClient> getClients() {
@@ -147,7 +160,11 @@ final class Workload {
         String name = createName("round");
         String roundId = Identifiers.join(home.getOrganizationId(), name);
         roundIds.add(roundId);
-        home.openRound(name, terms, _ -> {});
+        boolean isRegisteredOnly = hasRegisteredRounds && choices.drawChance(0.3);
+        home.openRound(
+                name,
+                isRegisteredOnly ? terms.toBuilder().setRegisteredOnly(true).build() : terms,
+                _ -> {});
         if (choices.drawChance(0.1)) {
             scheduleNear(openDuration, () -> home.cancelRound(roundId));
         }
