@@ -12,6 +12,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.protocol.json.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,15 +39,6 @@ class RegistryManualTest {
             END
             """.formatted(ManualRunner.REPOSITORY.resolve("python"));
 
-    private static final String IMPORT = """
-            printf 'name,capacity_kw,meter_ids\\nfirst,5,a;b\\nsecond,5,home-9\\n' > resources.csv
-            troth resource import resources.csv --organization org-03 || true
-            troth resource list --organization org-03 | grep -c first || true
-            sed -i s/home-9/c/ resources.csv
-            troth resource import resources.csv --organization org-03
-            troth meter list org-03:first
-            """;
-
     @TempDir
     Path directory;
 
@@ -61,10 +53,7 @@ class RegistryManualTest {
                     + readScript("members")
                     + readScript("ca-rotation")
                     + readScript("meters")
-                    + PYTHON_CLIENT
-                    + IMPORT
-                    + "troth registry submit $TROTH_DIR/change.json || true\n"
-                    + "troth open org-03:peak --target 1MW --deadline +1h --window +2h/1h");
+                    + PYTHON_CLIENT);
 
             assertThat(output)
                     .containsSubsequence(
@@ -75,15 +64,30 @@ class RegistryManualTest {
                             "is leased to resource org-02:plant",
                             "org-03:plant has leased meter",
                             "python counts 2500 and lists 2500",
-                            "python gets ID_CONFLICT",
-                            "second: ID_CONFLICT: meter home-9 is leased to resource org-02:fleet",
-                            "\n0\n",
-                            "2 resources written",
-                            "org-03:first",
-                            "the change is a replay");
+                            "python gets ID_CONFLICT");
             assertThat(listProcessIds(runner)).containsAll(processIds);
+            var commands = new CommandRunner(runner.getClusterDirectory());
+            assertThat(commands.run("registry submit "
+                                    + runner.getClusterDirectory().resolve("change.json"))
+                            .err())
+                    .contains("the change is a replay");
+            checkImport(commands);
+            commands.succeed("open org-03:peak --target 1MW --deadline +1h --window +2h/1h");
             checkJavaClient(Cluster.open(runner.getClusterDirectory()));
         }
+    }
+
+    private void checkImport(CommandRunner commands) throws IOException {
+        String sheet = "name,capacity_kw,meter_ids\nfirst,5,a;b\nsecond,5,";
+        Path file = Files.writeString(directory.resolve("resources.csv"), sheet + "home-9");
+        String command = "resource import " + file + " --organization org-03";
+        assertThat(commands.run(command).err())
+                .contains("second: ID_CONFLICT: meter home-9 is leased to resource org-02:fleet");
+        assertThat(commands.succeed("resource list --organization org-03")).doesNotContain("first");
+
+        Files.writeString(file, sheet + "c");
+        commands.succeed(command);
+        assertThat(commands.succeed("resource show org-03:first")).contains("Leased meters: 2");
     }
 
     private void checkJavaClient(Cluster cluster) {

@@ -1,8 +1,8 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.actor.Inbound;
+import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.escrow.Participation;
-import dev.troth.core.registry.RegistryHost;
 import dev.troth.core.view.CommandResult;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Caller;
@@ -49,7 +49,11 @@ final class RegistrySteps {
         if (!inbound.isOffer() || !actors.registry.isSuspended(inbound.sender())) {
             return false;
         }
-        actors.rounds.refuseInvalidRequest(inbound.parseMessage(), RegistryHost.describeSuspension(inbound.sender()));
-        return true;
+        try {
+            return actors.rounds.tryRefuseSuspendedOffer(inbound.parseMessage());
+        } catch (InvalidMessageException _) {
+            // The ordinary path rejects it for the same reason.
+            return false;
+        }
     }
 }

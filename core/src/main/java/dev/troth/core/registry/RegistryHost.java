@@ -54,7 +54,7 @@ public final class RegistryHost {
         register = new MeterRegister(context, store);
     }
 
-    public static String describeSuspension(String id) {
+    static String describeSuspension(String id) {
         return id + " is suspended by the registry, and takes part in no new round, pledge or lease";
     }
 

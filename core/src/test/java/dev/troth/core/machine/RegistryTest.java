@@ -180,7 +180,7 @@ final class RegistryTest extends RegistryScenario {
         // West has not adopted the registrar, so only the home knows of its suspension.
         submitPledge("home:r", "unaware", createFirm("west:plant", 10));
         federation.runFor(REPLY_MILLIS);
-        assertThat(getPledge("west:unaware").getRefusal().getMessage()).startsWith("west is suspended");
+        assertThat(getPledge("west:unaware").getRefusal().getMessage()).endsWith("suspended by the registry");
         assertThat(getHeldKw("west:plant")).isZero();
         openRound("home:later", createRoundTerms(10));
         assertThat(federation.getOrganization("east").getQueries().getRoundSummary("home:later"))
