@@ -55,6 +55,20 @@ public enum Mutation {
     DAY_OPTIONAL_LINK_PRICED,
     /** A decision reads a resource without ending its deferred holds. */
     DECISION_READS_DEFERRED_HOLD,
+    /** A group holds the energy of its largest member, whatever its max_count. */
+    GROUP_HOLDS_ONE_MEMBER,
+    /** An owner applies an outcome that exceeds one of its groups. */
+    OUTCOME_BEYOND_GROUP_APPLIED,
+    /** An effect with its own window is late, or expires, by the round's window. */
+    EFFECT_EXPIRES_WITH_ROUND,
+    /** A day is finalized although an owner that it calls is not fresh. */
+    DAY_IGNORES_FRESHNESS,
+    /** A day commits a pledge that was declined during the search. */
+    DAY_CALLS_DECLINED_PLEDGE,
+    /** A day takes a valid proposal although the baseline is cheaper. */
+    DAY_IGNORES_BASELINE,
+    /** A standby call ignores the zone limits. */
+    CALL_IGNORES_ZONE_LIMITS,
     /** A decline before the outcome releases the capacity of a firm pledge. */
     DECLINED_CAPACITY_RELEASED,
     /** The granted kW of a declined pledge become free when the grant falls. */

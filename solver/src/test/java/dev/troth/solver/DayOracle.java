@@ -136,7 +136,14 @@ final class DayOracle {
             case ZONE_TOTAL_AT_LEAST ->
                 passes(
                         Rule.ZONE_TOTAL,
-                        sumZone(kw, interval, condition.getZoneTotalAtLeast().getZone())
+                        sumKw(
+                                        kw,
+                                        interval,
+                                        pledge -> isProduct(pledge)
+                                                && pledge.zones.indexOf(condition
+                                                                .getZoneTotalAtLeast()
+                                                                .getZone())
+                                                        == 0)
                                 >= condition.getZoneTotalAtLeast().getKw());
             case PARTICIPANTS_AT_LEAST ->
                 passes(Rule.PARTICIPANTS, countResources(kw, interval) >= condition.getParticipantsAtLeast());

@@ -1,7 +1,6 @@
 package dev.troth.solver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.primitives.Longs;
 import dev.troth.core.day.DayVerifier;
@@ -10,7 +9,6 @@ import dev.troth.core.day.Verdict;
 import dev.troth.proto.DayProposal;
 import dev.troth.proto.DayResult;
 import dev.troth.proto.GapShare;
-import dev.troth.proto.ZoneLimit;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -44,12 +42,6 @@ class DayVerifierTest {
                 .isInstanceOfSatisfying(
                         Verdict.Rejected.class,
                         rejected -> assertThat(rejected.reason()).contains(reason));
-    }
-
-    private static void assertRefused(String message, Consumer<DayBuilder> change) {
-        DayBuilder day = createDay();
-        change.accept(day);
-        assertThatIllegalArgumentException().isThrownBy(day::buildVerifier).withMessageStartingWith(message);
     }
 
     @Test
@@ -91,24 +83,6 @@ class DayVerifierTest {
         assertRejected(
                 "positive bound",
                 proposal -> proposal.clearCalledKw().getPricesBuilder().setBidWeight(0));
-    }
-
-    @Test
-    void refusesInvalidTermsByField() {
-        assertRefused("intervals.duration", day -> day.intervals.setDurationMillis(0));
-        assertRefused(
-                "intervals.max_kw has 2 elements",
-                day -> day.intervals.addMaxKw(100).addMaxKw(100));
-        assertRefused("intervals.target_kw[0]", day -> day.intervals.addMaxKw(99));
-        assertRefused("intervals.target_kw must", day -> day.intervals.setTargetKw(0, -1));
-        assertRefused(
-                "intervals.shortfall.price",
-                day -> day.intervals.getShortfallBuilder().setPricePerMwh(-1));
-        assertRefused("zone_limits[1] must", day -> day.zoneLimits.add(ZoneLimit.getDefaultInstance()));
-        assertRefused("window of pledge a:p0", day -> day.pledges.getFirst().end = 2);
-        assertRefused(
-                "group of pledge a:p3",
-                day -> day.addPledge("a:home", 0, 1, 1, 1).setGroup(2, 1_000));
     }
 
     /** Every term of a reduced cost is at its limit and has the same sign. */

@@ -171,6 +171,17 @@ public final class EventDescriptions {
                                 : "; max_kw leaves no room to restore "
                                         + listPledges(event.getStandbyCalled().getDisplacedNumbersList()));
             case STANDBY_SEARCH_ENDED -> "called no standby";
+            case DAY_ATTEMPT_STARTED ->
+                "started attempt " + event.getDayAttemptStarted().getAttempt()
+                        + (event.getDayAttemptStarted().getExcludedOrganizationsCount() == 0
+                                ? ""
+                                : " without the overdue "
+                                        + String.join(
+                                                ", ",
+                                                event.getDayAttemptStarted().getExcludedOrganizationsList()));
+            case DAY_PROPOSED -> "logged the result of its solver";
+            case DAY_SEARCH_ENDED -> "ended the search";
+            case DAY_PROPOSAL_REJECTED -> "rejected the proposal: " + event.getDayProposalRejected();
             case STANDBY_RELEASED ->
                 "released from standby: "
                         + listPledges(event.getStandbyReleased().getNumbersList());

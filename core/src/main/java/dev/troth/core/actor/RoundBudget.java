@@ -14,6 +14,10 @@ public final class RoundBudget {
     private static final int ROUND_BYTES = 512;
 
     private static final int AUDIENCE_ENTRY_BYTES = 128;
+    /** Its three bounds, and its committed, remaining and assured kW, in lists that can have spare capacity. */
+    private static final int INTERVAL_BYTES = 96;
+
+    private static final int ZONE_LIMIT_BYTES = 256;
 
     // Between these sizes of the federation, the sum of all homes' limits is constant.
     private static final int MIN_HOME_COUNT = 8;
@@ -61,6 +65,13 @@ public final class RoundBudget {
     }
 
     public static long estimateBytes(RoundTerms terms) {
-        return ROUND_BYTES + (long) AUDIENCE_ENTRY_BYTES * (terms.getAudienceCount() + terms.getZonesCount());
+        long bytes = ROUND_BYTES
+                + (long) AUDIENCE_ENTRY_BYTES * (terms.getAudienceCount() + terms.getZonesCount())
+                + (long) INTERVAL_BYTES * terms.getIntervals().getTargetKwCount();
+        for (int index = 0; index < terms.getZoneLimitsCount(); index++) {
+            bytes += ZONE_LIMIT_BYTES
+                    + (long) Long.BYTES * terms.getZoneLimits(index).getIntervalMaxKwCount();
+        }
+        return bytes;
     }
 }

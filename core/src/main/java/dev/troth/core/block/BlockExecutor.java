@@ -1,6 +1,7 @@
 package dev.troth.core.block;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.home.day.DayTask;
 import dev.troth.core.machine.StateMachine;
 import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.store.StateReader;
@@ -90,6 +91,11 @@ public final class BlockExecutor {
     /** See {@link StateMachine#prepareDecisions}. */
     public boolean prepareDecisions() {
         return machine.prepareDecisions();
+    }
+
+    /** See {@link StateMachine#listDayTasks}. */
+    public List<DayTask> listDayTasks() {
+        return machine.listDayTasks();
     }
 
     /** See {@link StateMachine#listBackgroundDecisions}. */

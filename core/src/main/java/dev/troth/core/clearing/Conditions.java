@@ -1,5 +1,6 @@
 package dev.troth.core.clearing;
 
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Condition;
 import dev.troth.proto.PledgeTerms;
@@ -46,7 +47,7 @@ public final class Conditions {
         if (Mutation.REQUIRED_AMOUNT_IGNORED.isActive()) {
             return 1;
         }
-        return round.getCapKw() == 0 || pledge.getMinKw() == 0 ? pledge.getKw() : pledge.getMinKw();
+        return !RoundOptions.hasSurplus(round) || pledge.getMinKw() == 0 ? pledge.getKw() : pledge.getMinKw();
     }
 
     /** Returns the first false leaf that makes {@code condition} false, or null if it is true. */

@@ -53,7 +53,7 @@ final class MeritOrder {
         long stepLimit = BASE_STEP_LIMIT + STEP_LIMIT_PER_NODE * graph.getSize();
         // A pass that starts gets the whole limit, so the total is at most about twice the limit.
         long remainingSteps = stepLimit;
-        var best = new Selection(graph, finalSet, graph::getPledgedKw, Long.MAX_VALUE);
+        Selection best = new GraphSelection(graph, finalSet, graph::getPledgedKw, Long.MAX_VALUE);
         // Pass 0 follows the merit order. It can end above the cap, because it keeps cheap pledges that need a larger
         // total, or because indivisible amounts add up badly. So each odd pass first removes the former, and each pair
         // of passes starts one pledge further down the order and wraps around.
@@ -205,7 +205,7 @@ final class MeritOrder {
                 commitChange();
             }
         }
-        return new Selection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
+        return new GraphSelection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
     }
 
     /** A larger reduction never leaves a larger fixed point, so feasibility is monotone and bisection applies. */

@@ -180,7 +180,7 @@ public final class MeritSelection {
     }
 
     private Selection createSelection(FixedPoint called) {
-        return new Selection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
+        return new GraphSelection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
     }
 
     private FixedPoint lowerToCap(BitSet members, List<Group> groups, Cheapest cheapest) {

@@ -3,6 +3,7 @@ package dev.troth.core.clearing;
 import dev.troth.core.rules.Rules;
 import dev.troth.proto.Condition;
 import dev.troth.proto.RoundTerms;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,7 +17,10 @@ public final class PledgeReferences {
 
     /** @param pledges every accepted pledge in order of acceptance, including withdrawn and replaced ones */
     public PledgeReferences(List<Candidate> pledges) {
-        graph = new ConditionGraph(CAPPED_ROUND, Rules.VERSION_5, pledges);
+        List<Candidate> candidates = new ArrayList<>(pledges);
+        graph = new ConditionGraph(CAPPED_ROUND, Rules.VERSION_5, candidates);
+        // The graph retains the list, but resolving a leaf reads no pledge's terms.
+        candidates.clear();
         indexesByCounter = new int[graph.getCounterCount()];
         Arrays.fill(indexesByCounter, -1);
         for (int index = 0; index < pledges.size(); index++) {

@@ -126,7 +126,7 @@ public final class Solver {
             members.set(index, kw > 0);
             totalKw += graph.addsToTotal(index) ? kw : 0;
         }
-        return new Selection(graph, members, calledKw, totalKw);
+        return new GraphSelection(graph, members, calledKw, totalKw);
     }
 
     /**
@@ -143,6 +143,6 @@ public final class Solver {
 
     /** Calls all of {@code finalSet}, a result of {@link #solve}, at full kW. */
     public Selection selectAll(BitSet finalSet) {
-        return new Selection(graph, (BitSet) finalSet.clone(), graph::getPledgedKw, getTotalKw(finalSet));
+        return new GraphSelection(graph, (BitSet) finalSet.clone(), graph::getPledgedKw, getTotalKw(finalSet));
     }
 }

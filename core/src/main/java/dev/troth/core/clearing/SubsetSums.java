@@ -64,7 +64,7 @@ final class SubsetSums {
             if (carrying.getTotalKw() >= terms.getTargetKw()) {
                 var called = new FixedPoint(graph, finalSet, index -> amounts[index]);
                 called.propagate();
-                return new Selection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
+                return new GraphSelection(graph, called.getMembers(), called::getCalledKw, called.getTotalKw());
             }
             candidates = Arrays.stream(candidates)
                     .filter(index -> carrying.getCalledKw(index) == amounts[index])

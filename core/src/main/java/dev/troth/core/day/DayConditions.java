@@ -31,6 +31,7 @@ public final class DayConditions {
 
     private record Reader(long threshold, int index) {}
 
+    private final boolean isEmpty;
     private final PledgeReferences references;
     private final @Nullable Condition[] conditions;
     private final Map<String, Integer> countersByZone = new HashMap<>();
@@ -46,8 +47,10 @@ public final class DayConditions {
 
     DayConditions(String product, List<DayCandidate> pledges) {
         int pledgeCount = pledges.size();
-        references = new PledgeReferences(
-                Lists.transform(pledges, pledge -> new Candidate(pledge.id(), pledge.terms(), pledge.product(), "")));
+        isEmpty = pledges.stream().noneMatch(pledge -> pledge.terms().hasCondition());
+        references = new PledgeReferences(Lists.transform(
+                isEmpty ? List.<DayCandidate>of() : pledges,
+                pledge -> new Candidate(pledge.id(), pledge.terms(), pledge.product(), "")));
         conditions = new Condition[pledgeCount];
         firstLinks = new int[pledgeCount + 1];
         counterReaders.add(List.of());
@@ -69,6 +72,7 @@ public final class DayConditions {
             zoneCounters[index] = countersByZones.computeIfAbsent(
                     pledge.product().equals(product) ? pledge.zones() : List.of(),
                     zones -> ImmutableIntArray.copyOf(zones.stream()
+                            .limit(1)
                             .mapToInt(zone -> countersByZone.getOrDefault(zone, NONE))
                             .filter(counter -> counter != NONE)));
             String resource = pledge.terms().getResource();
@@ -78,6 +82,10 @@ public final class DayConditions {
         }
         counterReaders.forEach(DayConditions::sortReaders);
         pledgeReaders.forEach(DayConditions::sortReaders);
+    }
+
+    public boolean isEmpty() {
+        return isEmpty;
     }
 
     public @Nullable Condition getCondition(int index) {

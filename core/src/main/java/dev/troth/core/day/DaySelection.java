@@ -9,7 +9,9 @@ import dev.troth.core.clearing.Conditions;
 import dev.troth.proto.Condition;
 import dev.troth.protocol.Mutation;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Called amounts with their running sums, and an undo log. It enforces no constraint. Not thread-safe. */
@@ -42,6 +44,8 @@ public final class DaySelection {
     private long[] changesKw = new long[16];
     private int changeCount;
 
+    private boolean clampsTotals = true;
+
     public DaySelection(MarketDay day) {
         this.day = day;
         terms = day.getTerms();
@@ -71,6 +75,14 @@ public final class DaySelection {
         for (int index = 0; index < amountsKw.length; index++) {
             addKw(index, amountsKw[index]);
         }
+    }
+
+    /** Returns a selection whose conditions read the actual totals, also below the minimums. */
+    public static DaySelection restoreDecided(MarketDay day, BitSet pledges, IntToLongFunction calledKw) {
+        var selection = new DaySelection(day);
+        selection.clampsTotals = false;
+        pledges.stream().forEach(index -> selection.addKw(index, calledKw.applyAsLong(index)));
+        return selection;
     }
 
     public long getCalledKw(int index) {
@@ -235,7 +247,7 @@ public final class DaySelection {
     }
 
     private long clampValue(int counter, int interval, long value) {
-        return counter == TOTAL
+        return counter == TOTAL && clampsTotals
                 ? Math.clamp(value, terms.getMinTotalKw(interval), terms.getMaxTotalKw(interval))
                 : value;
     }

@@ -13,7 +13,9 @@ import dev.troth.proto.DayResult;
 import dev.troth.protocol.Mutation;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a solver's proposal in exact integer arithmetic. No content of a proposal makes it throw. Immutable. */
@@ -120,7 +122,7 @@ public final class DayVerifier {
         for (int groupIndex = 0;
                 violation == null && groupIndex < day.getGroups().size();
                 groupIndex++) {
-            violation = findGroupViolation(selection, groupIndex);
+            violation = findGroupViolation(day, selection, groupIndex);
         }
         for (int interval = 0; violation == null && interval < terms.getIntervalCount(); interval++) {
             violation = findIntervalViolation(selection, interval);
@@ -164,7 +166,16 @@ public final class DayVerifier {
         return result.setCost(cost.toBigInteger().toString());
     }
 
-    private @Nullable String findGroupViolation(DaySelection selection, int groupIndex) {
+    /** Returns whether calling every pledge of {@code day} in full violates a group. */
+    public static boolean exceedsGroup(MarketDay day) {
+        long[] calledKw = new long[day.getPledgeCount()];
+        Arrays.setAll(calledKw, day::getPledgedKw);
+        var selection = new DaySelection(day, calledKw);
+        return IntStream.range(0, day.getGroups().size())
+                .anyMatch(groupIndex -> findGroupViolation(day, selection, groupIndex) != null);
+    }
+
+    private static @Nullable String findGroupViolation(MarketDay day, DaySelection selection, int groupIndex) {
         DayGroup group = day.getGroups().get(groupIndex);
         int previous = NONE;
         for (int position = 0; position < group.getMemberCount(); position++) {

@@ -3,16 +3,21 @@ package dev.troth.core.day;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.ImmutableIntArray;
-import dev.troth.core.validation.Limits;
+import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeGroup;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.ZoneLimit;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The accepted pledges of a round with intervals, in arrays. Immutable. A pledge is identified by its index in the order of
@@ -29,7 +34,8 @@ public final class MarketDay {
      */
     public record LimitUsage(ImmutableIntArray consumed, ImmutableIntArray supplied) {}
 
-    private record GroupKey(String resource, String name) {}
+    /** An owner admits one name with other limits only after the earlier members are withdrawn. */
+    private record GroupKey(String resource, PledgeGroup terms) {}
 
     private record GroupMembers(int groupIndex, PledgeGroup terms, List<Integer> indexes) {}
 
@@ -42,6 +48,7 @@ public final class MarketDay {
     private final int[] startIntervals;
     private final int[] endIntervals;
     private final boolean[] addsToTotal;
+    private final BitSet standby = new BitSet();
     private final int[] groupIndexes;
     private final LimitUsage[] limitUsages;
     private final String[] organizationIds;
@@ -50,7 +57,7 @@ public final class MarketDay {
 
     /**
      * @param pledges every accepted pledge in order of acceptance, including withdrawn and replaced ones
-     * @throws IllegalArgumentException if a pledge's window or group is invalid
+     * @throws IllegalArgumentException if a pledge's window is invalid
      */
     public MarketDay(DayTerms terms, List<DayCandidate> pledges) {
         this.terms = terms;
@@ -80,6 +87,7 @@ public final class MarketDay {
                     "window of pledge %s must cover whole intervals of the round",
                     pledge.id());
             addsToTotal[index] = pledge.product().equals(terms.getProduct());
+            standby.set(index, pledgeTerms.getStandby());
             groupIndexes[index] = addToGroup(membersByGroup, pledge, index);
             limitUsages[index] = usages.computeIfAbsent(
                     new UsageKey(pledgeTerms.getResource(), addsToTotal[index], pledge.zones()), this::findUsage);
@@ -90,6 +98,27 @@ public final class MarketDay {
                 .map(group -> new DayGroup(group.terms(), group.indexes(), endIntervals, terms.getIntervalMillis()))
                 .toList();
         conditions = new DayConditions(terms.getProduct(), pledges);
+    }
+
+    /** Returns the day of a round with {@code intervals} or {@code zone_limits}, from all its accepted offers in order. */
+    public static MarketDay fromOffers(RoundTerms round, Stream<Offer> offers) {
+        List<DayCandidate> pledges =
+                offers.map(offer -> DayCandidate.fromOffer(round, offer)).toList();
+        return new MarketDay(DayTerms.create(round, pledges), pledges);
+    }
+
+    /** Returns the kW of the round's product in each interval, if each pledge is called for {@code calledKw}. */
+    public long[] computeTotalsKw(BitSet pledges, IntToLongFunction calledKw) {
+        long[] totalsKw = new long[terms.getIntervalCount() + 1];
+        for (int index = pledges.nextSetBit(0); index >= 0; index = pledges.nextSetBit(index + 1)) {
+            long kw = addsToTotal[index] ? calledKw.applyAsLong(index) : 0;
+            totalsKw[startIntervals[index]] += kw;
+            totalsKw[endIntervals[index]] -= kw;
+        }
+        for (int interval = 1; interval < totalsKw.length; interval++) {
+            totalsKw[interval] += totalsKw[interval - 1];
+        }
+        return Arrays.copyOf(totalsKw, terms.getIntervalCount());
     }
 
     public DayTerms getTerms() {
@@ -150,6 +179,10 @@ public final class MarketDay {
         return addsToTotal[index];
     }
 
+    public boolean consentsToStandby(int index) {
+        return standby.get(index);
+    }
+
     /** Returns an index into {@link #getGroups}, or {@link #NONE}. */
     public int getGroupIndex(int index) {
         return groupIndexes[index];
@@ -168,20 +201,10 @@ public final class MarketDay {
         if (group == null) {
             return NONE;
         }
-        checkArgument(
-                group.getMaxCount() >= 0 && group.getMaxKwh() >= 0 && group.getMaxKwh() <= Limits.MAX_ENERGY_KWH,
-                "group of pledge %s needs a max_count of at least 0, and a max_kwh from 0 to %s",
-                pledge.id(),
-                Limits.MAX_ENERGY_KWH);
         int nextGroupIndex = membersByGroup.size();
         GroupMembers members = membersByGroup.computeIfAbsent(
-                new GroupKey(pledge.terms().getResource(), group.getName()),
+                new GroupKey(pledge.terms().getResource(), group),
                 _ -> new GroupMembers(nextGroupIndex, group, new ArrayList<>()));
-        checkArgument(
-                members.terms().equals(group),
-                "group of pledge %s has other limits than the earlier members of %s",
-                pledge.id(),
-                group.getName());
         members.indexes().add(index);
         return members.groupIndex();
     }

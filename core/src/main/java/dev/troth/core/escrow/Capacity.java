@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.owner.resource.GroupEscrow;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
@@ -50,6 +51,14 @@ final class Capacity {
         addPower(window, reservedKw, precommittedKw, lockedKw);
         for (EnergyBudgets budgets : layers) {
             budgets.add(window, reservedKw, precommittedKw, lockedKw);
+        }
+    }
+
+    /** Reserves what a group holds, or with a {@code sign} of -1 releases it. */
+    void addGroup(GroupEscrow escrow, int sign) {
+        escrow.getPower().forEach(step -> addPower(step.getWindow(), sign * step.getCapacityKw(), 0, 0));
+        for (EnergyBudgets budgets : layers) {
+            budgets.reserveEnergy(escrow.getSpan(), period -> sign * escrow.computeEnergyKwMillis(period));
         }
     }
 

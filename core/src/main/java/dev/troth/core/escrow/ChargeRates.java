@@ -40,7 +40,7 @@ record ChargeRates(
         }
         int agentCount = Math.max(1, Math.max(limits.terms().getAgentsCount(), subjectCount));
         return resourceBytes
-                + agentBytes * agentCount
+                + agentBytes * (agentCount + limits.terms().getZonesCount())
                 + estimateLimitBytes(limits.terms())
                 + (limits.isLowered() ? estimateLimitBytes(limits.ceiling()) : 0);
     }

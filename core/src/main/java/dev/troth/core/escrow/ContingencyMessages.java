@@ -46,6 +46,8 @@ final class ContingencyMessages {
         // The Notice that follows reports a total that falls below the target with this call.
         Effects effects = new Effects(round, Math.max(round.getRemainingKw(), call.getRemainingKw()));
         effects.limitRemainingKw(call.getRemainingKw());
+        effects.setReportedTotals(DayMessages.checkTotals(
+                round, "interval_remaining_kw", call.getIntervalRemainingKwList(), call.getRemainingKw()));
         effects.withholdLostEffects();
         for (int position = 0; position < pledges.size(); position++) {
             OwnPledge pledge = pledges.get(position);

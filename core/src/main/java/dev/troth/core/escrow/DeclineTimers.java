@@ -17,6 +17,7 @@ import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.EffectResponded;
 import dev.troth.proto.RoundTimerRow;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Window;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -139,8 +140,10 @@ final class DeclineTimers {
     /** Does for one pledge what its due timers would do, which fire only after a block's commands, and within a work limit. */
     void declineIfDue(Participation round, OwnPledge pledge, BlockContext block) {
         String key = hasOwnTimer(pledge) ? getOwnTimerKey(round.getId(), pledge.getIndex()) : round.getId();
-        boolean standsDown = pledge.isDeclinable() && isApplicable(standDowns.findTimer(round.getId()), round, block);
-        if (!standsDown && !(isUnacknowledged(pledge) && isApplicable(acknowledgements.findTimer(key), round, block))) {
+        Window window = pledge.getWindow();
+        boolean standsDown = pledge.isDeclinable() && isApplicable(standDowns.findTimer(round.getId()), window, block);
+        if (!standsDown
+                && !(isUnacknowledged(pledge) && isApplicable(acknowledgements.findTimer(key), window, block))) {
             return;
         }
         Effects effects = new Effects(round, round.getRemainingKw());
@@ -177,11 +180,14 @@ final class DeclineTimers {
             long maxCount,
             StoredTimers timers,
             StoredTimers.Timer timer) {
-        if (!isApplicable(timer, round, block)) {
+        if (!isApplicable(timer, round.getWindow(), block)) {
             return TIMER_COST;
         }
 
-        List<OwnPledge> due = pledges.stream().filter(isDue).limit(maxCount + 1).toList();
+        List<OwnPledge> due = pledges.stream()
+                .filter(pledge -> isDue.test(pledge) && isApplicable(timer, pledge.getWindow(), block))
+                .limit(maxCount + 1)
+                .toList();
         if (due.size() > maxCount) {
             timers.addTimer(timer);
         }
@@ -198,12 +204,12 @@ final class DeclineTimers {
      * stand-down's time as a warning, and must not deliver without an accepted acknowledgement. Before rules version 5, a
      * block after the window declines nothing.
      */
-    private static boolean isApplicable(StoredTimers.@Nullable Timer timer, Participation round, BlockContext block) {
+    private static boolean isApplicable(StoredTimers.@Nullable Timer timer, Window window, BlockContext block) {
         if (timer == null || timer.dueMillis() > block.timeMillis()) {
             return false;
         }
         return (block.rules().has(Feature.CHECKED_DEADLINES) ? timer.dueMillis() : block.timeMillis())
-                < round.getWindow().getEndMillis();
+                < window.getEndMillis();
     }
 
     private static boolean isUnacknowledged(OwnPledge pledge) {

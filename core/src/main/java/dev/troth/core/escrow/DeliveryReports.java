@@ -33,11 +33,11 @@ final class DeliveryReports {
                     "is in a round of rules_version=" + round.getRules().getVersion()
                             + ", which has no delivery reports");
         }
-        if (block.timeMillis() < round.getWindow().getStartMillis()) {
+        if (block.timeMillis() < pledge.getWindow().getStartMillis()) {
             return refuseState(
                     request,
                     "has not begun: window.start="
-                            + Instant.ofEpochMilli(round.getWindow().getStartMillis()));
+                            + Instant.ofEpochMilli(pledge.getWindow().getStartMillis()));
         }
         int version = pledge.getDetails().getDeliveryVersion();
         if (version > 0 && pledge.getDetails().getDeliveredKwh() == request.getDeliveredKwh()) {

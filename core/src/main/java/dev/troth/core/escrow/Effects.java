@@ -9,6 +9,7 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_DECLINED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_EXPIRED;
 import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 
+import dev.troth.core.day.IntervalTotals;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.Feature;
@@ -39,12 +40,15 @@ final class Effects {
     private long minRemainingKw;
     /** The total that the current message reports, which a call can put below {@link #remainingKw}. */
     private long reportedKw;
+    /** The same by interval, in a round that has intervals. */
+    private @Nullable IntervalTotals reportedTotals;
 
     /** @param remainingKw the round's committed kW that still hold, including what the current message reports */
     Effects(Participation round, long remainingKw) {
         this.round = round;
         this.remainingKw = remainingKw;
         reportedKw = remainingKw;
+        reportedTotals = round.findRemainingTotals();
         minRemainingKw = Math.max(0, remainingKw - round.getUncertainKw());
     }
 
@@ -68,8 +72,12 @@ final class Effects {
                         && notice.getReason() != NOTICE_REASON_TARGET_LOST
                 ? new PledgeChange(
                         change.pledge(),
-                        new PledgeEvent.Noticed(
-                                notice.toBuilder().setRemainingKw(statedKw).build()))
+                        new PledgeEvent.Noticed(notice.toBuilder()
+                                .setRemainingKw(
+                                        reportedTotals == null
+                                                ? statedKw
+                                                : Math.max(0, notice.getRemainingKw() - (reportedKw - statedKw)))
+                                .build()))
                 : change);
         return changes;
     }
@@ -77,7 +85,8 @@ final class Effects {
     /** Cancels the effects that become due without their condition. The arguments are those of {@link LostConditions}. */
     void withholdLostEffects(
             List<OwnPledge> accepted, IntToLongFunction committedKw, long totalKw, ConditionInputs inputs) {
-        withheld = LostConditions.findLost(round, accepted, committedKw, totalKw, inputs, OwnPledge::isDeclined);
+        withheld = LostConditions.findLost(
+                round, accepted, committedKw, totalKw, listCommittedKw(), inputs, OwnPledge::isDeclined);
     }
 
     /** As the other overload, after the outcome. */
@@ -90,6 +99,11 @@ final class Effects {
                 position -> accepted.get(position).getCommittedKw(),
                 Objects.requireNonNull(round.getOutcome()).getCommittedKw(),
                 round.getConditionInputs());
+    }
+
+    /** Takes what the current message reports by interval, or null. Call it before any change is added. */
+    void setReportedTotals(@Nullable IntervalTotals totals) {
+        reportedTotals = totals;
     }
 
     /** Counts {@code kw} that have a condition, and that the round has not applied yet. Call it before any change is added. */
@@ -154,6 +168,7 @@ final class Effects {
                 accepted,
                 position -> accepted.get(position).getCommittedKw(),
                 Objects.requireNonNull(round.getOutcome()).getCommittedKw(),
+                listCommittedKw(),
                 round.getRetainedConditionInputs(),
                 OwnPledge::isDeclined);
         for (OwnPledge pledge : accepted) {
@@ -182,13 +197,15 @@ final class Effects {
         }
         // A call can have restored the target since the last Notice, so that its effects had no notice.
         boolean mayFollowCall = round.getTerms().getStandbyKw() != 0 && blockRules.has(Feature.CALL_REMAINING_KW);
-        if (missesTarget(remainingKw) && (mayFollowCall || !missesTarget(round.getRemainingKw()))) {
+        if (reportedTotals != null
+                || (missesTarget(remainingKw) && (mayFollowCall || !missesTarget(round.getRemainingKw())))) {
             for (OwnPledge pledge : round.getPledges().listPledges()) {
                 if (pledge.isEffectIssued()
                         && !pledge.isDeclined()
                         && !pledge.hasLostCondition()
                         && !pledge.isSet(PledgeField.TARGET_LOSS_NOTIFIED)
-                        && !lostIndexes.get(pledge.getIndex())) {
+                        && !lostIndexes.get(pledge.getIndex())
+                        && missesTarget(pledge)) {
                     addNotice(pledge, NOTICE_REASON_TARGET_LOST);
                 }
             }
@@ -196,7 +213,7 @@ final class Effects {
     }
 
     private void addDueEffect(OwnPledge pledge, long kw, BlockContext block) {
-        Window window = round.getWindow();
+        Window window = Mutation.EFFECT_EXPIRES_WITH_ROUND.isActive() ? round.getWindow() : pledge.getWindow();
         if (block.timeMillis() >= window.getEndMillis()
                 && block.rules().has(Feature.EFFECT_NOTICES)
                 && !Mutation.EFFECT_AFTER_WINDOW.isActive()) {
@@ -219,7 +236,7 @@ final class Effects {
             return;
         }
         addEvent(pledge, new PledgeEvent.Issued(kw, /* late= */ block.timeMillis() > window.getStartMillis()));
-        if (round.hasNotice() && missesTarget(remainingKw)) {
+        if (round.hasNotice() && missesTarget(pledge)) {
             addNotice(
                     pledge,
                     NOTICE_REASON_TARGET_LOST,
@@ -248,7 +265,15 @@ final class Effects {
                 && pledge.isEffectIssued()
                 && !pledge.isDeclined()
                 && !pledge.hasLostCondition()
-                && pledge.getTerms().hasCondition();
+                && pledge.hasCondition();
+    }
+
+    private List<Long> listCommittedKw() {
+        return reportedTotals == null ? List.of() : reportedTotals.committedKw();
+    }
+
+    private boolean missesTarget(OwnPledge pledge) {
+        return reportedTotals == null ? missesTarget(remainingKw) : reportedTotals.missesTarget(pledge.getWindow());
     }
 
     private boolean missesTarget(long kw) {
@@ -265,12 +290,16 @@ final class Effects {
     }
 
     private void addNotice(OwnPledge pledge, NoticeReason reason, long statedRemainingKw) {
+        IntervalTotals totals = reportedTotals;
         addEvent(
                 pledge,
                 new PledgeEvent.Noticed(NoticeIssued.newBuilder()
                         .setReason(reason)
-                        .setRemainingKw(statedRemainingKw)
-                        .setTargetKw(round.getTerms().getTargetKw())
+                        .setRemainingKw(totals == null ? statedRemainingKw : totals.getCurrentKw(pledge.getWindow()))
+                        .setTargetKw(
+                                totals == null
+                                        ? round.getTerms().getTargetKw()
+                                        : totals.getTargetKw(pledge.getWindow()))
                         .build()));
     }
 

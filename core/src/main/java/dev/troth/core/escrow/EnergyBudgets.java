@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,13 +74,21 @@ final class EnergyBudgets {
         int first = findFirst(window);
         int last = findLast(window);
         if (first <= last) {
-            addToPeriod(first, window, reservedKw, precommittedKw, lockedKw);
+            addToPeriod(first, getOverlapMillis(first, window), reservedKw, precommittedKw, lockedKw);
         }
         if (first < last) {
-            addToPeriod(last, window, reservedKw, precommittedKw, lockedKw);
+            addToPeriod(last, getOverlapMillis(last, window), reservedKw, precommittedKw, lockedKw);
         }
         if (first + 1 < last) {
             quotients.add(first + 1L, last, reservedKw, precommittedKw, lockedKw);
+        }
+    }
+
+    /** Reserves, in each period that {@code span} overlaps, the kW x ms that {@code energy} returns for it. */
+    void reserveEnergy(Window span, ToLongFunction<Window> energy) {
+        int last = findLast(span);
+        for (int index = findFirst(span); index <= last; index++) {
+            addToPeriod(index, 1, energy.applyAsLong(budgets.get(index).getPeriod()), 0, 0);
         }
     }
 
@@ -208,8 +217,7 @@ final class EnergyBudgets {
         return quotient < 0 ? -1 : quotient * getLengthMillis(index) + remainders[getRemainderIndex(index, level)];
     }
 
-    private void addToPeriod(int index, Window window, long reservedKw, long precommittedKw, long lockedKw) {
-        long overlapMillis = getOverlapMillis(index, window);
+    private void addToPeriod(int index, long overlapMillis, long reservedKw, long precommittedKw, long lockedKw) {
         long reserved = subtractEnergy(index, UsageLevel.RESERVED, reservedKw, overlapMillis);
         long precommitted = subtractEnergy(index, UsageLevel.PRECOMMITTED, reservedKw + precommittedKw, overlapMillis);
         long locked = subtractEnergy(

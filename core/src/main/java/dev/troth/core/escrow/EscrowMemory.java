@@ -22,6 +22,8 @@ final class EscrowMemory {
 
     private static final long PLEDGE_BYTES = 384;
     private static final long SHARED_PLEDGE_BYTES = 896;
+    /** Added for a pledge with a window or a group: its entry in a group, and a step of that group's power. */
+    private static final long GROUP_MEMBER_BYTES = 256;
 
     /** Each home may have this fraction of the limit on pending pledges, whatever the others have. */
     private static final long PENDING_SHARE_COUNT = 128;
@@ -214,6 +216,7 @@ final class EscrowMemory {
     /** The array of names and options grows by doubling. */
     private static long estimatePledgeBytes(OwnPledge pledge) {
         return (pledge.isSet(PledgeField.SHARED) ? SHARED_PLEDGE_BYTES : PLEDGE_BYTES)
+                + (pledge.isSet(PledgeField.DAY_OPTIONS) ? GROUP_MEMBER_BYTES : 0)
                 + 2 * (pledge.get(PledgeField.NAME_LENGTH) + pledge.get(PledgeField.OPTIONS_LENGTH));
     }
 

@@ -368,7 +368,7 @@ final class EscrowRecorder {
         if (event instanceof PledgeEvent.Resolved resolution
                 && resolution.committedKw() > 0
                 && log.getRules().has(Feature.COMMITTED_DELIVERY_END)) {
-            participations.getDeliveryEnd().addWindow(round.getWindow());
+            participations.getDeliveryEnd().addWindow(pledge.getWindow());
         }
         switch (event) {
             case PledgeEvent.Answered _ -> {
@@ -407,7 +407,7 @@ final class EscrowRecorder {
                         pledge.getResourceId(),
                         pledge.getName(),
                         kw,
-                        round.getWindow(),
+                        pledge.getWindow(),
                         late,
                         round.getRules().has(Feature.CONTINGENCIES) ? pledge.readPricePerMwh() : 0));
     }

@@ -2,12 +2,14 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.owner.resource.GroupEscrow;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.Commitment;
 import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.CommitmentsPruned;
 import dev.troth.proto.PeriodEnergy;
+import dev.troth.proto.PledgeGroup;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
@@ -35,6 +37,9 @@ final class Holdings {
     private SharedClaims claims = SharedClaims.NONE;
     private int sharedPledgeCount;
     private Grants grants = Grants.NONE;
+    /** Null while there is no group. */
+    private @Nullable GroupHolds groups;
+
     private final PruningState pruning;
     private ResourceLimits limits;
     private Capacity capacity;
@@ -54,6 +59,7 @@ final class Holdings {
             case CEILINGCHANGE_NOT_SET -> event.getTerms();
         };
         limits = new ResourceLimits(event.getTerms(), ceiling);
+        updateGroups();
         capacity = createCapacity(limits, event.getPrunedEnergyList(), /* withDeclined= */ true);
     }
 
@@ -64,6 +70,7 @@ final class Holdings {
             long committedKw = reservation.committedKw - (withDeclined ? 0 : reservation.declinedKw);
             result.add(reservation.window, committedKw + reservation.firmKw, 0, 0);
         }
+        listGroupEscrows(withDeclined).forEach(escrow -> result.addGroup(escrow, 1));
         for (WindowClaims claimed : claims.getWindows()) {
             result.add(claimed.getWindow(), 0, claimed.precommittedKw, claimed.lockedKw);
         }
@@ -110,8 +117,17 @@ final class Holdings {
             if (committedKw != 0) {
                 addCommitment(reservation, pledge.getRound(), committedKw);
             }
+            PledgeGroup group = pledge.findGroup();
+            if (group != null) {
+                if (before.live() != after.live()) {
+                    groups = Objects.requireNonNullElseGet(groups, GroupHolds::new);
+                    groups.setMembership(pledge, group, reservation.window, after.live(), capacity);
+                }
+                reservation.groupedKw += heldKw;
+                heldKw = 0;
+            }
             updateFirmHold(reservation, pledge, after.live(), heldKw);
-            capacity.add(pledge.getWindow(), committedKw + heldKw, 0, 0);
+            capacity.add(reservation.window, committedKw + heldKw, 0, 0);
         }
         if (!after.live()) {
             pruning.endLivePledge(pledge.getWindow());
@@ -139,10 +155,14 @@ final class Holdings {
 
     /** Turns {@code kw} that a grant has just freed into a declined commitment. */
     void addDeclinedCommitment(RoundPledges round, long kw) {
+        addDeclinedCommitment(round, round.getWindow(), kw);
+    }
+
+    void addDeclinedCommitment(RoundPledges round, Window window, long kw) {
         if (kw > 0) {
-            addCommitment(reservations.getOrCreate(round.getWindow()), round, kw);
-            capacity.add(round.getWindow(), kw, 0, 0);
-            declineCommitment(round.getWindow(), kw);
+            addCommitment(reservations.getOrCreate(window), round, kw);
+            capacity.add(window, kw, 0, 0);
+            declineCommitment(window, kw);
         }
     }
 
@@ -227,6 +247,7 @@ final class Holdings {
 
     /** Frees what only earlier holdings needed. It changes no answer. */
     void releaseUnusedMemory() {
+        updateGroups();
         if (!hasClaims()) {
             claims = SharedClaims.NONE;
         }
@@ -260,7 +281,26 @@ final class Holdings {
     }
 
     Capacity getCapacity() {
+        updateGroups();
         return capacity;
+    }
+
+    /** Returns the live members of a group, or null if there is none. */
+    GroupHolds.@Nullable Group findGroup(RoundPledges round, String name) {
+        updateGroups();
+        return groups == null ? null : groups.findGroup(round, name);
+    }
+
+    List<GroupEscrow> listGroupEscrows(boolean withDeclined) {
+        updateGroups();
+        return groups == null ? List.of() : groups.listEscrows(withDeclined);
+    }
+
+    private void updateGroups() {
+        if (groups != null) {
+            groups.updateCapacity(capacity);
+            groups = groups.isEmpty() ? null : groups;
+        }
     }
 
     /** The caller must not change the map. */

@@ -5,6 +5,7 @@ import dev.troth.core.clearing.Solver;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ConditionInputs;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -25,19 +26,21 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
      * @param accepted every accepted pledge of this organization, in the order of acceptance
      * @param committedKw the amount of each, by its position in {@code accepted}
      * @param totalKw the outcome's committed kW
+     * @param intervalKw the same by interval; empty in a round without intervals
      */
     static LostConditions findLost(
             Participation round,
             List<OwnPledge> accepted,
             IntToLongFunction committedKw,
             long totalKw,
+            List<Long> intervalKw,
             ConditionInputs inputs,
             Predicate<OwnPledge> isDeclined) {
         if (!mayHaveLosses(round, accepted, isDeclined)) {
             return new LostConditions(new BitSet(0), totalKw);
         }
         if (round.getTerms().getStandbyKw() == 0) {
-            return solve(round, accepted, committedKw, totalKw, inputs, isDeclined);
+            return solve(round, accepted, committedKw, totalKw, intervalKw, inputs, isDeclined);
         }
         // A call may restore a condition, so only one that is false whatever the home calls is lost.
         long[] possibleKw = IntStream.range(0, accepted.size())
@@ -51,6 +54,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
                 accepted,
                 position -> possibleKw[position],
                 2 * Limits.MAX_TOTAL_KW,
+                Collections.nCopies(intervalKw.size(), 2 * Limits.MAX_TOTAL_KW),
                 ConditionInputs.getDefaultInstance(),
                 isDeclined);
     }
@@ -78,6 +82,7 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
             List<OwnPledge> accepted,
             IntToLongFunction committedKw,
             long totalKw,
+            List<Long> intervalKw,
             ConditionInputs inputs,
             Predicate<OwnPledge> isDeclined) {
         BitSet delivering = new BitSet();
@@ -95,6 +100,11 @@ record LostConditions(BitSet indexes, long maxRemainingKw) {
         if (!hasDecline
                 && !round.hasPeerLosses()
                 && round.getAbandonedWithoutOutcomeBy().isEmpty()) {
+            return new LostConditions(lost, totalKw);
+        }
+        if (!intervalKw.isEmpty()) {
+            DayLosses.findLost(round, accepted, committedKw, intervalKw, delivering).stream()
+                    .forEach(position -> lost.set(accepted.get(position).getIndex()));
             return new LostConditions(lost, totalKw);
         }
         int othersPosition = accepted.size();

@@ -7,6 +7,7 @@ import dev.troth.core.clearing.ConditionReferences;
 import dev.troth.core.clearing.Conditions;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.rules.Feature;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.Condition;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
@@ -64,7 +65,7 @@ final class OutcomeContradictions {
 
     private void checkFinalized() throws InvalidMessageException {
         RoundTerms terms = round.getTerms();
-        if (summary.getCommittedKw() < terms.getTargetKw()) {
+        if (summary.getCommittedKw() < terms.getTargetKw() && !terms.hasIntervals()) {
             throw new InvalidMessageException(
                     "committed_kw=" + summary.getCommittedKw() + " misses target_kw=" + terms.getTargetKw());
         }
@@ -84,7 +85,7 @@ final class OutcomeContradictions {
                 continue;
             }
             ownKw += pledge.getCountedKw() > 0 ? committedKw : 0;
-            if (committedKw != pledge.getKw() && terms.getCapKw() == 0) {
+            if (committedKw != pledge.getKw() && !RoundOptions.hasSurplus(terms)) {
                 throw new InvalidMessageException(
                         "pledge number=" + pledge.getNumber() + " is called in part, without a cap");
             }
@@ -92,7 +93,7 @@ final class OutcomeContradictions {
                 checkCondition(pledge);
             }
         }
-        if (ownKw > summary.getCommittedKw()) {
+        if (ownKw > summary.getCommittedKw() && !terms.hasIntervals()) {
             throw new InvalidMessageException(
                     "committed_kw=" + summary.getCommittedKw() + " is less than the receiver's own " + ownKw + " kW");
         }

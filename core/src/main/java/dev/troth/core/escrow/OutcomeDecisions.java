@@ -72,7 +72,9 @@ final class OutcomeDecisions {
         if (block.rules().has(Feature.CHECKED_OUTCOMES)) {
             OutcomeContradictions.checkOutcome(round, summary, pledges, resolutions);
         }
+        Outcome shared = cause.message().getOutcome();
         Effects effects = new Effects(round, summary.getCommittedKw());
+        effects.setReportedTotals(DayMessages.checkOutcome(round, shared, pledges, resolutions));
         ConditionInputs inputs = round.getConditionInputs();
         for (ParticipationEvent event : inputEvents) {
             effects.addConditionalKw(
@@ -94,6 +96,9 @@ final class OutcomeDecisions {
                 .setHasDeferredEffects(outcome.hasDeferredEffects())
                 .setRetainsConditionInputs(block.rules().has(Feature.LOSS_REPORTS) && inputs.getSerializedSize() > 0)
                 .setLogHash(outcome.logHash());
+        if (shared.hasDay()) {
+            applied.setDay(shared.getDay());
+        }
         DeferredOutcome deferred = null;
         if (deferredEntry != null && issuedIndexes != null) {
             boolean late = block.timeMillis() > round.getWindow().getStartMillis();

@@ -6,9 +6,11 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePage;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.core.view.PledgeListing;
 import dev.troth.core.view.PledgeRange;
 import dev.troth.proto.AbortReason;
+import dev.troth.proto.DayResult;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.Round;
@@ -16,6 +18,7 @@ import dev.troth.proto.StandDown;
 import dev.troth.proto.Warning;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -42,6 +45,14 @@ public final class ParticipationViews {
         if (round.hasNotice()) {
             view.setRemainingKw(round.getRemainingKw());
         }
+        DayResult day = round.findDay();
+        if (day != null) {
+            view.setDay(day);
+            if (round.hasNotice()) {
+                view.addAllIntervalRemainingKw(
+                        Objects.requireNonNull(round.findRemainingTotals()).currentKw());
+            }
+        }
         StandDown standDown = round.findStandDown();
         if (standDown != null) {
             view.setStandDown(standDown);
@@ -49,7 +60,9 @@ public final class ParticipationViews {
         WarningState state = round.getWarningState();
         Warning warning = state.warning();
         if (warning != null) {
-            view.setAssuredKw(round.getAssuredKw())
+            List<Long> intervalKw = round.listAssuredKw();
+            view.setAssuredKw(day == null ? round.getAssuredKw() : RoundOptions.getPeakKw(intervalKw))
+                    .addAllIntervalAssuredKw(intervalKw)
                     .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList());
         }
         view.setHomeUnreachable(state.homeUnreachable());

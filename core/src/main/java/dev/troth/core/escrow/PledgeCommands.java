@@ -122,6 +122,12 @@ final class PledgeCommands {
         OwnPledge replaced = terms.getReplaces().isEmpty()
                 ? null
                 : findPledge(Identifiers.getName(terms.getReplaces()), storedNames);
+        ApiError inconsistency = round.getPledges().hasIntervals()
+                ? GroupAdmission.checkConsistency(resource.getHoldings(), round.getPledges(), terms, replaced)
+                : null;
+        if (inconsistency != null) {
+            return refuse(inconsistency);
+        }
         ApiError refusal = isRetired ? overload : checkNewPledge(resource, round, terms, replaced, block);
         if (refusal != null && refusal.getCode() == ERROR_CODE_OVERLOADED) {
             return refuse(refusal);
@@ -288,13 +294,19 @@ final class PledgeCommands {
             WorkBudget work,
             BlockContext block) {
         boolean isShared = request.getTerms().getEscrow() == Escrow.ESCROW_SHARED;
-        ApiError refusal =
-                resources.getMemory().checkPledge(resource, caller.getSubject(), round.getWindow(), isShared);
+        ApiError refusal = resources
+                .getMemory()
+                .checkPledge(resource, caller.getSubject(), round.getPledges().getWindow(request.getTerms()), isShared);
         if (refusal == null) {
             String homeId = round.getHomeId();
             refusal = resources
                     .getMemory()
                     .checkPendingBytes(homeId, indexes.getPendingBytes(homeId), indexes.getTotalPendingBytes());
+        }
+        if (refusal == null && request.getTerms().hasGroup()) {
+            refusal = work.chargeCommand(
+                    resource,
+                    _ -> GroupAdmission.estimateWork(resource.getHoldings(), round.getPledges(), request.getTerms()));
         }
         return refusal != null || !resource.getHoldings().hasClaims()
                 ? refusal
@@ -315,7 +327,8 @@ final class PledgeCommands {
         }
         ApiError refusal = Admission.checkDeliveryMargin(resource, round.getPledges(), block);
         if (refusal == null) {
-            refusal = Admission.checkPrunedCommitments(resource, round.getPledges(), block);
+            refusal = Admission.checkPrunedCommitments(
+                    resource, round.getPledges(), round.getPledges().getWindow(terms), block);
         }
         if (refusal == null && !terms.getReplaces().isEmpty()) {
             refusal = checkReplacement(round, terms, replaced);

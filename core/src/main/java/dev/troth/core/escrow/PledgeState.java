@@ -5,6 +5,7 @@ import static dev.troth.proto.Escrow.ESCROW_SHARED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.codec.PledgeTermsCodec;
 import dev.troth.core.escrow.page.PledgeField;
@@ -18,6 +19,9 @@ import dev.troth.proto.PledgeDetails;
 import dev.troth.proto.PledgeStatus;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.protocol.Identifiers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one pledge of a page, and the facts that derive from its fields. */
 abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
@@ -64,6 +68,34 @@ abstract sealed class PledgeState permits OwnPledge, PledgeSnapshot {
 
     final boolean readStandby() {
         return page.readOption(slot, PledgeTerms.STANDBY_FIELD_NUMBER) != 0;
+    }
+
+    final boolean hasCondition() {
+        return readOption(PledgeTerms.CONDITION_FIELD_NUMBER, _ -> true) != null;
+    }
+
+    /** Returns the value of one field of the terms, or null if it is absent. */
+    final <T> @Nullable T readOption(int fieldNumber, OptionReader<T> reader) {
+        if (!hasOptions()) {
+            return null;
+        }
+        CodedInputStream input = page.getOptions(slot).newCodedInput();
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == fieldNumber) {
+                    return reader.readValue(input);
+                }
+                input.skipField(tag);
+            }
+            return null;
+        } catch (IOException e) {
+            throw new UncheckedIOException("the options of pledge " + getId() + " are corrupt", e);
+        }
+    }
+
+    @FunctionalInterface
+    interface OptionReader<T> {
+        T readValue(CodedInputStream input) throws IOException;
     }
 
     /** Returns whether the terms have more than a resource, an amount and an escrow class. */

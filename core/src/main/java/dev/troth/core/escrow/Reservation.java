@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Everything that is committed or held firm on one resource for exactly one window. Its pledges are the firm ones. */
 final class Reservation extends WindowMap.Node<Reservation> {
     long firmKw;
+    /** The sum of the live members of groups. {@link GroupHolds} holds their capacity. */
+    long groupedKw;
+
     long committedKw;
     long declinedKw;
     /** Whether the next checkpoint writes this reservation's row. Maintained by {@link Holdings}. */
@@ -30,7 +33,7 @@ final class Reservation extends WindowMap.Node<Reservation> {
 
     /** Returns whether it has a hold, or a commitment that is not declined and has not ended. */
     boolean isInUse(long nowMillis) {
-        return firmKw > 0 || (committedKw > declinedKw && window.getEndMillis() > nowMillis);
+        return firmKw > 0 || groupedKw > 0 || (committedKw > declinedKw && window.getEndMillis() > nowMillis);
     }
 
     boolean hasPledges() {

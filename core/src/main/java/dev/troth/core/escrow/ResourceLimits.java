@@ -37,6 +37,8 @@ record ResourceLimits(ResourceTerms terms, ResourceTerms ceiling) {
         return source.toBuilder()
                 .setProduct(terms.getProduct())
                 .setZone(terms.getZone())
+                .clearZones()
+                .addAllZones(terms.getZonesList())
                 .clearAgents()
                 .addAllAgents(terms.getAgentsList())
                 .build();

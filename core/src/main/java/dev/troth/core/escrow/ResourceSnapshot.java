@@ -1,5 +1,6 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.owner.resource.GroupEscrow;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
@@ -9,6 +10,7 @@ import dev.troth.proto.Escrow;
 import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.EscrowInterval;
 import dev.troth.proto.PeriodEnergy;
+import dev.troth.proto.PledgeGroup;
 import dev.troth.proto.Resource;
 import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
@@ -60,6 +62,7 @@ final class ResourceSnapshot implements ResourceView {
     private final ResourceLimits limits;
     private final List<PeriodEnergy> prunedEnergy;
     private final List<Reserved> reservations;
+    private final List<GroupEscrow> groups;
     private final List<Claimed> claims;
     private final Map<Window, Long> grantedKwByWindow = new TreeMap<>(Windows.BY_END);
     private final List<EscrowHolder> holders;
@@ -77,6 +80,7 @@ final class ResourceSnapshot implements ResourceView {
         prunedEnergy = listPrunedEnergy(holdings, rules);
         DeferredReleases releases = new DeferredReleases(resource);
         reservations = listReservations(holdings, releases);
+        groups = holdings.listGroupEscrows(/* withDeclined= */ true);
         claims = holdings.getClaims().getWindows().stream()
                 .map(ResourceSnapshot::copyClaims)
                 .filter(claimed -> !claimed.heldKwByClaim.isEmpty())
@@ -133,6 +137,7 @@ final class ResourceSnapshot implements ResourceView {
     private Capacity createCapacity() {
         Capacity capacity = new Capacity(limits, prunedEnergy);
         reservations.forEach(reserved -> capacity.add(reserved.window, reserved.committedKw + reserved.firmKw, 0, 0));
+        groups.forEach(escrow -> capacity.addGroup(escrow, 1));
         claims.forEach(claimed -> capacity.add(claimed.window, 0, 0, claimed.lockedKw));
         grantedKwByWindow.forEach((window, kw) -> capacity.add(window, 0, 0, kw));
         return capacity;
@@ -281,6 +286,9 @@ final class ResourceSnapshot implements ResourceView {
         for (Reserved reserved : reservations) {
             addAtBounds(increments, reserved.window, new Amounts(0, reserved.committedKw, reserved.firmKw, 0));
         }
+        groups.stream()
+                .flatMap(escrow -> escrow.getPower().stream())
+                .forEach(step -> addAtBounds(increments, step.getWindow(), new Amounts(0, 0, step.getCapacityKw(), 0)));
         for (Claimed claimed : claims) {
             addAtBounds(increments, claimed.window, new Amounts(0, 0, 0, claimed.lockedKw));
         }
@@ -345,8 +353,9 @@ final class ResourceSnapshot implements ResourceView {
     }
 
     private static EscrowHolder describeHolder(OwnPledge pledge, boolean isLocked) {
-
+        PledgeGroup group = pledge.findGroup();
         return EscrowHolder.newBuilder()
+                .setGroup(group == null ? "" : group.getName())
                 .setRoundId(pledge.getRound().getId())
                 .setPledgeId(pledge.getId())
                 .setKw(pledge.getHeldKw())

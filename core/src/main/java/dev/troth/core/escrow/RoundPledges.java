@@ -7,6 +7,7 @@ import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.ParticipationRow;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.util.AbstractList;
@@ -35,6 +36,7 @@ final class RoundPledges extends PledgePages {
     private final RoundTerms terms;
     private final Window window;
     private final long deadlineMillis;
+    private final boolean hasIntervals;
 
     private boolean closing;
     private int acceptedCount;
@@ -70,6 +72,7 @@ final class RoundPledges extends PledgePages {
         this.resourceIds = resourceIds;
         this.window = window;
         terms = row.getTerms();
+        hasIntervals = terms.hasIntervals();
         deadlineMillis = row.getTerms().getDeadlineMillis();
         closing = row.getClosing();
         acceptedCount = row.getAcceptedCount();
@@ -249,6 +252,15 @@ final class RoundPledges extends PledgePages {
 
     Window getWindow() {
         return window;
+    }
+
+    /** Returns the window of a pledge with valid {@code pledgeTerms}. */
+    Window getWindow(PledgeTerms pledgeTerms) {
+        return pledgeTerms.hasWindow() ? pledgeTerms.getWindow() : window;
+    }
+
+    boolean hasIntervals() {
+        return hasIntervals;
     }
 
     long getDeadlineMillis() {

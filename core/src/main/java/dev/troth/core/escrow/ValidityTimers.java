@@ -45,7 +45,7 @@ final class ValidityTimers {
     CommandResult renewAcknowledgement(OwnPledge pledge, RespondToEffectRequest request, long nowMillis) {
         Participation round =
                 Objects.requireNonNull(rounds.find(pledge.getRound().getId()));
-        Window window = round.getWindow();
+        Window window = pledge.getWindow();
         // The claimant's partner delivers nothing, so its acknowledgement is no evidence.
         if (round.getRules().has(Feature.WARNINGS)
                 && nowMillis < window.getEndMillis()

@@ -9,6 +9,7 @@ import static dev.troth.proto.WarningReason.WARNING_REASON_TARGET_AT_RISK;
 import static dev.troth.proto.WarningReason.WARNING_REASON_UNACKNOWLEDGED;
 
 import dev.troth.core.actor.EventLog;
+import dev.troth.core.day.IntervalTotals;
 import dev.troth.core.escrow.event.PledgeEvent;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.rules.Feature;
@@ -17,6 +18,7 @@ import dev.troth.core.view.IssuedWarning;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.Warning;
 import dev.troth.proto.WarningReason;
+import dev.troth.proto.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -56,6 +58,9 @@ record WarningState(
         if (warning != null) {
             shared.setAssuredKw(round.getAssuredKw());
         }
+        IntervalTotals remaining = round.findRemainingTotals();
+        IntervalTotals assured =
+                remaining == null || warning == null ? remaining : remaining.withCurrentKw(round.listAssuredKw());
         Map<WarningReason, EffectWarning> sharedByReason = new EnumMap<>(WarningReason.class);
         boolean hasOtherOrganizations = !listOrganizations().equals(previous.listOrganizations());
         List<IssuedWarning> entries = new ArrayList<>();
@@ -63,19 +68,37 @@ record WarningState(
             if (!pledge.isCommitted() || isCancelled(pledge)) {
                 continue;
             }
-            WarningReason reason = findReason(round, pledge.getNumber());
-            if (reason != previous.findReason(round, pledge.getNumber())
-                    || standDownAtMillis != previous.standDownAtMillis
-                    || (hasOtherOrganizations && reason != getReasonWithoutRisk())) {
+            Window window = pledge.getWindow();
+            WarningReason reason = findReason(round, pledge.getNumber(), window);
+            if (reason != previous.findReason(round, pledge.getNumber(), window)
+                    || getStandDownAtMillis(window) != previous.getStandDownAtMillis(window)
+                    || (hasOtherOrganizations && reason != getReasonWithoutRisk(window))) {
                 entries.add(new IssuedWarning(
-                        sharedByReason.computeIfAbsent(
-                                reason, _ -> shared.setReason(reason).build()),
+                        assured == null
+                                ? sharedByReason.computeIfAbsent(
+                                        reason, _ -> shared.setReason(reason).build())
+                                : describeInterval(shared.setReason(reason), assured, window),
                         pledge.getResourceId(),
                         pledge.getName(),
                         pledge.getCommittedKw()));
             }
         }
         return entries;
+    }
+
+    private EffectWarning describeInterval(EffectWarning.Builder entry, IntervalTotals assured, Window window) {
+        if (warning != null) {
+            entry.setAssuredKw(assured.getCurrentKw(window));
+        }
+        return entry.setWindow(window)
+                .setTargetKw(assured.getTargetKw(window))
+                .setStandDownAtMillis(getStandDownAtMillis(window))
+                .build();
+    }
+
+    /** A stand-down does not concern an effect that ends before it. */
+    private long getStandDownAtMillis(Window window) {
+        return standDownAtMillis < window.getEndMillis() ? standDownAtMillis : 0;
     }
 
     /** Returns whether the warning's {@code assured_kw} counts {@code pledge} although that is cancelled. */
@@ -106,7 +129,7 @@ record WarningState(
                         .toList();
     }
 
-    private WarningReason findReason(Participation round, int number) {
+    private WarningReason findReason(Participation round, int number, Window window) {
         if (!abandonedBy.isEmpty()) {
             return WARNING_REASON_PARTLY_ABANDONED;
         }
@@ -114,7 +137,7 @@ record WarningState(
             return WARNING_REASON_HOME_UNREACHABLE;
         }
         if (warning == null || warning.getUnconfirmedOrganizationsCount() == 0) {
-            return getReasonWithoutRisk();
+            return getReasonWithoutRisk(window);
         }
         if (Collections.binarySearch(warning.getUnacknowledgedNumbersList(), number) >= 0) {
             return WARNING_REASON_UNACKNOWLEDGED;
@@ -122,13 +145,15 @@ record WarningState(
         if (Collections.binarySearch(warning.getAtRiskNumbersList(), number) >= 0) {
             return WARNING_REASON_CONDITION_AT_RISK;
         }
-        return warning.getAssuredKw() < round.getTerms().getTargetKw()
-                ? WARNING_REASON_TARGET_AT_RISK
-                : getReasonWithoutRisk();
+        IntervalTotals totals = round.findRemainingTotals();
+        boolean missesTarget = totals == null
+                ? warning.getAssuredKw() < round.getTerms().getTargetKw()
+                : totals.withCurrentKw(warning.getIntervalAssuredKwList()).missesTarget(window);
+        return missesTarget ? WARNING_REASON_TARGET_AT_RISK : getReasonWithoutRisk(window);
     }
 
-    private WarningReason getReasonWithoutRisk() {
-        return standDownAtMillis == 0 ? WARNING_REASON_CLEARED : WARNING_REASON_STAND_DOWN;
+    private WarningReason getReasonWithoutRisk(Window window) {
+        return getStandDownAtMillis(window) == 0 ? WARNING_REASON_CLEARED : WARNING_REASON_STAND_DOWN;
     }
 
     private List<String> listOrganizations() {

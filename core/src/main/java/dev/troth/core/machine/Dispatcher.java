@@ -444,6 +444,12 @@ final class Dispatcher {
                                 caller, command.getForwardOutcome(), input.inbox.getFederation()),
                         command.getForwardOutcome().getRoundId());
             case REGISTRY -> actors.registry.executeCommand(caller, command.getRegistry(), input.inbox.getFederation());
+            case PROPOSE_DAY, END_DAY_SEARCH -> {
+                String roundId = command.hasProposeDay()
+                        ? command.getProposeDay().getRoundId()
+                        : command.getEndDaySearch().getRoundId();
+                yield describeRound(actors.rounds.continueSearch(caller, roundId, command), roundId);
+            }
             case KIND_NOT_SET -> throw new InvariantViolation("an empty command passed validation");
         };
     }

@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import dev.troth.core.actor.TimerQueue;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.EscrowOutput;
+import dev.troth.core.home.day.DayTask;
 import dev.troth.core.organization.Retirements;
 import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.rules.Feature;
@@ -153,6 +154,11 @@ public final class StateMachine {
     public boolean prepareDecisions() {
         return decisionPreparer.runStep(actors, timeMillis)
                 || actors.rounds.getWarnings().preloadRounds(timeMillis, () -> getCacheBytes() / 2);
+    }
+
+    /** Returns what the closing rounds with intervals or zone limits await. It is the same list until that changes. */
+    public List<DayTask> listDayTasks() {
+        return actors.rounds.getDayTasks().listTasks();
     }
 
     /** Returns the large rounds that the last block postponed for the first time. Running the tasks is optional. */

@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import static com.google.protobuf.CodedOutputStream.computeStringSize;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.MessageLocation;
@@ -52,8 +53,7 @@ record Acceptance(RoundActor round, InboundMessage inbound, int index, long time
 
     /** An {@link Offer} and a {@link PledgeAnswer} start with these two fields, under the same numbers. */
     private static int getNameAndTermsSize(Offer offer) {
-        return offer.getSerializedSize()
-                - computeStringSize(Offer.PRODUCT_FIELD_NUMBER, offer.getProduct())
-                - (offer.getZone().isEmpty() ? 0 : computeStringSize(Offer.ZONE_FIELD_NUMBER, offer.getZone()));
+        return computeStringSize(Offer.NAME_FIELD_NUMBER, offer.getName())
+                + CodedOutputStream.computeMessageSize(Offer.TERMS_FIELD_NUMBER, offer.getTerms());
     }
 }

@@ -52,6 +52,7 @@ public final class CommonDeadlines {
     void countRound(RoundActor round, int sign) {
         if (round.getRules().has(Feature.GRANT_CLOSING)
                 && round.getOutcome() == null
+                && round.findDay() == null
                 && (round.isOpen() || !round.getClosingState().isParked())) {
             pendingCountByDeadline.merge(
                     round.getDeadlineMillis(), sign, (count, change) -> count + change == 0 ? null : count + change);

@@ -11,6 +11,7 @@ import dev.troth.core.clearing.StandbySelection;
 import dev.troth.core.closing.ClosingEvaluation;
 import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.Wait;
+import dev.troth.core.home.day.DayStandby;
 import dev.troth.core.probe.Freshness;
 import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.AcknowledgementTimeout;
@@ -69,8 +70,9 @@ final class ContingencyRules {
         if (event == null) {
             event = decideCallOrStandDown();
         }
-        if (event == null && !state.getCallable().isEmpty() && !canCall()) {
-            event = RoundEvent.newBuilder().setStandbyReleased(toNumbers(state.getCallable()));
+        if (event == null && !state.getCallable().isEmpty()) {
+            BitSet released = canCall() ? selectEndedStandby() : state.getCallable();
+            event = released.isEmpty() ? null : RoundEvent.newBuilder().setStandbyReleased(toNumbers(released));
         }
         if (event == null
                 && isSearchLimited
@@ -140,6 +142,9 @@ final class ContingencyRules {
     private long startTimers() {
         state.getAwaited().startTimeouts(home);
         long releaseMillis = state.getCallable().isEmpty() ? TimerQueue.NEVER : getCallLimitMillis();
+        if (terms.hasIntervals() && !state.getCallable().isEmpty()) {
+            releaseMillis = Math.min(releaseMillis, createDayStandby().getNextEndMillis(state.getCallable()));
+        }
         return state.getAwaited().isEmpty()
                 ? releaseMillis
                 : Math.min(
@@ -190,6 +195,9 @@ final class ContingencyRules {
         Selection committed = round.captureSelection(round.getPledges()).get();
         BitSet live = PledgeSets.subtract(committed.getMembers(), round.selectCancelled());
         BitSet overdueOwners = findOverdueOwners();
+        if (round.findDay() != null) {
+            return decideByInterval(live, overdueOwners, mayCall, mayStandDown);
+        }
         BitSet omittedOwners = terms.getMaxKw() == 0 ? new BitSet(0) : overdueOwners;
         BitSet unsupportiveOwners =
                 usesSearch && !Mutation.CALL_RESTS_ON_OVERDUE_OWNER.isActive() ? overdueOwners : new BitSet(0);
@@ -232,15 +240,56 @@ final class ContingencyRules {
             return null;
         }
         if (mayStandDown && remainingKw < terms.getRequiredKw()) {
-            return RoundEvent.newBuilder()
-                    .setStoodDown(StandDown.newBuilder()
-                            .setAtMillis(home.nowMillis())
-                            .setOrderedAtMillis(home.nowMillis())
-                            .setReason(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()
-                                    + (isSearchLimited ? " with the best standby call of an incomplete search" : "")));
+            return createStandDown(remainingKw + " kW remain of required_kw=" + terms.getRequiredKw()
+                    + (isSearchLimited ? " with the best standby call of an incomplete search" : ""));
         }
+        return decideCall(call, overdueOwners);
+    }
+
+    /** For a round with intervals or zone limits, which defers no effect and has no conditional standby. */
+    private RoundEvent.@Nullable Builder decideByInterval(
+            BitSet live, BitSet overdueOwners, boolean mayCall, boolean mayStandDown) {
+        DayStandby standby = createDayStandby();
+        StandbyCall call = null;
+        if (mayCall) {
+            BitSet callable = selectCallable(new BitSet(0));
+            BitSet last = PledgeSets.intersect(
+                    callable,
+                    round.getPledges().selectByOwner(PledgeSets.unite(findSilentOwners(), overdueOwners)::get));
+            StandDown standDown = state.findStandDown();
+            call = standby.selectCall(
+                    new DayStandby.Effects(live, PledgeSets.subtract(live, state.getSilent())),
+                    PledgeSets.subtract(callable, last),
+                    last,
+                    home.nowMillis(),
+                    standDown == null ? TimerQueue.NEVER : standDown.getAtMillis());
+        }
+        String missingKw = mayStandDown ? standby.describeMissingKw(live, call) : null;
+        return missingKw != null ? createStandDown(missingKw) : decideCall(call, overdueOwners);
+    }
+
+    private BitSet selectEndedStandby() {
+        return terms.hasIntervals()
+                ? createDayStandby().selectEnded(state.getCallable(), home.nowMillis())
+                : new BitSet(0);
+    }
+
+    private DayStandby createDayStandby() {
+        return new DayStandby(terms, Objects.requireNonNull(round.findDay()), round::getCommittedKw);
+    }
+
+    private RoundEvent.Builder createStandDown(String reason) {
+        return RoundEvent.newBuilder()
+                .setStoodDown(StandDown.newBuilder()
+                        .setAtMillis(home.nowMillis())
+                        .setOrderedAtMillis(home.nowMillis())
+                        .setReason(reason));
+    }
+
+    /** Returns null if there is no call, or if it waits for the probe answer of an owner that it calls. */
+    private RoundEvent.@Nullable Builder decideCall(@Nullable StandbyCall call, BitSet overdueOwners) {
         awaitsOwners = call != null
-                && (terms.getMaxKw() != 0
+                && (hasHardLimit()
                         || PledgeSets.fromNumbers(call.getNumbersList()).stream()
                                 .anyMatch(round.getPledges()::isConditional))
                 && readsFreshness()
@@ -329,11 +378,15 @@ final class ContingencyRules {
      * Without {@code max_kw}, freshness only tells on which pledges a condition may rest.
      */
     private boolean readsFreshness() {
-        return (terms.getMaxKw() != 0
+        return (hasHardLimit()
                         || (usesSearch && state.getCallable().stream().anyMatch(round.getPledges()::isConditional)))
                 && terms.getConfirmFirmPledges()
                 && !state.getCallable().isEmpty()
                 && canCall();
+    }
+
+    private boolean hasHardLimit() {
+        return terms.getMaxKw() != 0 || round.findDay() != null;
     }
 
     private boolean isFresh(int ownerIndex) {
@@ -474,14 +527,19 @@ final class ContingencyRules {
      */
     private int[] sortCallable(StandbyOrder standby, BitSet silentOwners, BitSet omittedOwners) {
         AcceptedPledges pledges = round.getPledges();
-        BitSet unreachableOwners = pledges.findOwners(PledgeSets.intersect(state.getTimedOut(), state.getSilent()));
-        BitSet callable = PledgeSets.subtract(
-                state.getCallable(), pledges.selectByOwner(PledgeSets.unite(unreachableOwners, omittedOwners)::get));
+        BitSet callable = selectCallable(omittedOwners);
         BitSet last = PledgeSets.intersect(callable, pledges.selectByOwner(silentOwners::get));
         return IntStream.concat(
                         Arrays.stream(standby.sortByMerit(PledgeSets.subtract(callable, last))),
                         Arrays.stream(standby.sortByMerit(last)))
                 .toArray();
+    }
+
+    private BitSet selectCallable(BitSet omittedOwners) {
+        AcceptedPledges pledges = round.getPledges();
+        BitSet unreachableOwners = pledges.findOwners(PledgeSets.intersect(state.getTimedOut(), state.getSilent()));
+        return PledgeSets.subtract(
+                state.getCallable(), pledges.selectByOwner(PledgeSets.unite(unreachableOwners, omittedOwners)::get));
     }
 
     private boolean canCall() {

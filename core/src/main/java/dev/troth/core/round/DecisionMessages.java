@@ -6,7 +6,6 @@ import dev.troth.core.home.closing.OwnerDecisions;
 import dev.troth.core.home.settlement.AppliedHashes;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.Outcome;
-import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.StreamMessage;
 import java.util.List;
@@ -22,7 +21,7 @@ sealed interface DecisionMessages permits DecisionMessages.InClosure, OutcomeMes
         }
 
         @Override
-        public void sendMessages(RoundActor round, OutcomeSummary summary, RoundMessages.Sink sink) {
+        public void sendMessages(RoundActor round, RoundDecided decision, RoundMessages.Sink sink) {
             List<String> audience = round.getAudience().getOrganizationIds();
             String name = round.getName();
             boolean hasDeferredEffects = !round.getSettlement().getDeferred().isEmpty();
@@ -35,11 +34,15 @@ sealed interface DecisionMessages permits DecisionMessages.InClosure, OutcomeMes
                             output -> entries.writeMessage(output, memberIndex, name, hasDeferredEffects, logHash));
                 }
             }
+            Outcome.Builder outcome = Outcome.newBuilder().setSummary(decision.getSummary());
+            if (decision.hasDay()) {
+                outcome.setDay(decision.getDay());
+            }
             sink.sendSummary(
                     audience,
                     StreamMessage.newBuilder()
                             .setRoundName(name)
-                            .setOutcome(Outcome.newBuilder().setSummary(summary))
+                            .setOutcome(outcome)
                             .build());
         }
     }
@@ -58,5 +61,5 @@ sealed interface DecisionMessages permits DecisionMessages.InClosure, OutcomeMes
     }
 
     /** Requires that the round has applied the decision. */
-    void sendMessages(RoundActor round, OutcomeSummary summary, RoundMessages.Sink sink);
+    void sendMessages(RoundActor round, RoundDecided decision, RoundMessages.Sink sink);
 }

@@ -51,7 +51,7 @@ public final class LargeRounds {
     /** Returns whether the round is not evaluated in this block. Its next evaluation is then set. */
     boolean tryPostpone(RoundActor round, PeerProbes probes) {
         long nowMillis = probes.getTimeMillis();
-        if (nowMillis < round.getDeadlineMillis() || !round.isOpen()) {
+        if (nowMillis < round.getDeadlineMillis() || !round.isOpen() || round.findDay() != null) {
             return false;
         }
         if (maxRoundWork == 0

@@ -8,6 +8,7 @@ import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.RoundDecided;
 import dev.troth.proto.StreamMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +46,8 @@ final class OutcomeMessages implements DecisionMessages {
     }
 
     @Override
-    public void sendMessages(RoundActor round, OutcomeSummary summary, RoundMessages.Sink sink) {
+    public void sendMessages(RoundActor round, RoundDecided decision, RoundMessages.Sink sink) {
+        OutcomeSummary summary = decision.getSummary();
         Audience audience = round.getAudience();
         if (conditionalKw > 0 && round.getRules().has(Feature.NOTICE_LOWER_BOUND)) {
             for (int index = effectOwners.nextSetBit(0); index >= 0; index = effectOwners.nextSetBit(index + 1)) {

@@ -29,6 +29,7 @@ public final class PreparedDecision {
     public static int prepareAhead(RoundActor round) {
         int work = RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
         if (!round.isOpen()
+                || round.findDay() != null
                 || round.findPreparedDecision() != null
                 || !round.getRules().has(Feature.GRANT_CLOSING)
                 || work > MAX_WORK_AHEAD) {

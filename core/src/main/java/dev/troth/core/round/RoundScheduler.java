@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.home.day.DayState;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
@@ -137,7 +138,8 @@ public final class RoundScheduler {
     }
 
     private int estimateWork(RoundActor round) {
-        if (round.isOpen()) {
+        DayState day = round.findDay();
+        if (round.isOpen() || (day != null && day.isSearching())) {
             return round.getPledges().getOwners().cardinality();
         }
         return log.getRules().has(Feature.OFFER_BUDGET)

@@ -11,6 +11,7 @@ import dev.troth.core.rules.Rules;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundTerms;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -54,6 +55,9 @@ public final class RoundViews {
         } else if (round.isClosingWithGrants()) {
             owing = round.getClosingState().findWaitingOwners();
             view.setStatus(ROUND_STATUS_CLOSING);
+        } else if (!round.isOpen()) {
+            owing = new BitSet(0);
+            view.setStatus(ROUND_STATUS_CLOSING);
         } else {
             return;
         }
@@ -95,6 +99,9 @@ public final class RoundViews {
         if (round.getOutcome() != null) {
             return captureAssuredKw(round);
         }
+        if (round.getTerms().hasIntervals()) {
+            return UnaryOperator.identity();
+        }
         if (round.isClosingWithGrants()) {
             long possibleKw = round.getClosingState().computePossibleKw();
             return view -> view.toBuilder().setHoldingKw(possibleKw).build();
@@ -117,7 +124,7 @@ public final class RoundViews {
 
     /** Returns whether {@link #captureSolvedKw} adds anything. */
     public static boolean hasSolvedKw(RoundActor round) {
-        return round.getOutcome() == null || round.findAssurance() != null;
+        return round.getOutcome() == null ? !round.getTerms().hasIntervals() : round.findAssurance() != null;
     }
 
     private static UnaryOperator<Round> captureAssuredKw(RoundActor round) {
@@ -131,11 +138,19 @@ public final class RoundViews {
         return view -> {
             BitSet confirmed = assurance.selectConfirmed(pledges);
             if (confirmed.isEmpty()) {
-                return view.toBuilder().setAssuredKw(0).build();
+                return view.toBuilder()
+                        .setAssuredKw(0)
+                        .clearIntervalAssuredKw()
+                        .addAllIntervalAssuredKw(
+                                Collections.nCopies(view.getDay().getCommittedKwCount(), 0L))
+                        .build();
             }
             Selection selection = selections.get();
+            BitSet assured = selection.solve(confirmed);
             return view.toBuilder()
-                    .setAssuredKw(selection.getTotalKw(selection.solve(confirmed)))
+                    .setAssuredKw(selection.getTotalKw(assured))
+                    .clearIntervalAssuredKw()
+                    .addAllIntervalAssuredKw(selection.listIntervalKw(assured))
                     .build();
         };
     }

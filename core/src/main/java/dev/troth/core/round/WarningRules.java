@@ -59,9 +59,10 @@ final class WarningRules {
 
         Warning.Builder builder = Warning.newBuilder()
                 .setAssuredKw(
-                        standbyOwners.isEmpty()
+                        standbyOwners.isEmpty() || round.getTerms().hasIntervals()
                                 ? selection.getTotalKw(assured)
-                                : computeAnnouncedAssuredKw(round, selection, assured));
+                                : computeAnnouncedAssuredKw(round, selection, assured))
+                .addAllIntervalAssuredKw(selection.listIntervalKw(assured));
         BitSet unconfirmedOwners = findUnconfirmedOwners(round, unconfirmed, deferred);
         (unconfirmedOwners.isEmpty() ? standbyOwners : unconfirmedOwners)
                 .stream()
@@ -107,10 +108,18 @@ final class WarningRules {
     private static boolean needsFirstWarning(
             RoundActor round, Assurance assurance, Warning warning, BitSet unconfirmed) {
         return warning.getUnconfirmedOrganizationsCount() > 0
-                && (warning.getAssuredKw() < round.getTargetKw()
+                && (missesTarget(round, warning)
                         || warning.getAtRiskNumbersCount() > 0
                         || !PledgeSets.subtract(unconfirmed, assurance.selectAcknowledged(round.getPledges()))
                                 .isEmpty());
+    }
+
+    private static boolean missesTarget(RoundActor round, Warning warning) {
+        return round.getTerms().hasIntervals()
+                ? Objects.requireNonNull(round.findDay())
+                        .createTotals(warning.getIntervalAssuredKwList())
+                        .missesTarget(round.getTerms().getWindow())
+                : warning.getAssuredKw() < round.getTargetKw();
     }
 
     /** Returns from when the round may warn: its acknowledgement timeout, unless a notice waits or has caused a warning. */

@@ -17,10 +17,18 @@ public final class Defaults {
 
     private Defaults() {}
 
-    /** Fills in the product, the grace period, firm confirmation and the cap, and sorts the audience and the zones. */
+    /** Returns {@code target_kw}, whose default is the largest target of the intervals. */
+    static long getTargetKw(RoundTerms terms) {
+        return terms.getTargetKw() != 0 || !terms.hasIntervals()
+                ? terms.getTargetKw()
+                : RoundOptions.getPeakKw(terms.getIntervals().getTargetKwList());
+    }
+
+    /** Fills in the target, the product, the grace period, firm confirmation and the cap, and sorts the audience and the zones. */
     public static RoundTerms apply(RoundTerms terms) {
         return terms.toBuilder()
                 .setProduct(terms.getProduct().isEmpty() ? PRODUCT : terms.getProduct())
+                .setTargetKw(getTargetKw(terms))
                 .setGraceMillis(terms.getGraceMillis() == 0 ? GRACE_MILLIS : terms.getGraceMillis())
                 .setConfirmFirmPledges(!terms.hasConfirmFirmPledges() || terms.getConfirmFirmPledges())
                 .clearAudience()
@@ -31,7 +39,7 @@ public final class Defaults {
                 .build();
     }
 
-    /** Fills in the product, sorts the agents, and sorts the schedule and the energy budgets by time. */
+    /** Fills in the product, sorts the agents and the zones, and sorts the schedule and the energy budgets by time. */
     public static ResourceTerms apply(ResourceTerms terms) {
         List<CapacityStep> schedule = terms.getScheduleList().stream()
                 .sorted(Comparator.comparingLong(step -> step.getWindow().getStartMillis()))
@@ -43,6 +51,8 @@ public final class Defaults {
                 .setProduct(terms.getProduct().isEmpty() ? PRODUCT : terms.getProduct())
                 .clearAgents()
                 .addAllAgents(new TreeSet<>(terms.getAgentsList()))
+                .clearZones()
+                .addAllZones(new TreeSet<>(terms.getZonesList()))
                 .clearSchedule()
                 .addAllSchedule(schedule)
                 .clearEnergyBudgets()

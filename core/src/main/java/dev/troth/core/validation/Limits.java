@@ -47,6 +47,18 @@ public final class Limits {
     public static final long STAND_DOWN_LEAD_MILLIS = 30_000;
 
     public static final int MAX_ZONES_PER_ROUND = 64;
+    public static final int MAX_ZONES_PER_RESOURCE = 16;
+
+    public static final int MAX_INTERVAL_COUNT = 1_000;
+    /** Of the {@code interval_max_kw} of all zone limits together. It keeps an announcement within a flow-control window. */
+    public static final int MAX_ZONE_LIMIT_AMOUNTS = 20_000;
+    /** Of the live members of one group. */
+    public static final int MAX_GROUP_SIZE = 1_000;
+    /**
+     * Of a day's pledges and condition nodes, times its intervals. Verification takes at most a few steps, and 8 bytes, for
+     * each. It allows 333,333 pledges with 96 intervals.
+     */
+    public static final long MAX_DAY_WORK = 32_000_000;
 
     /** The memory of one home's unsettled rounds, in each organization. It allows 524,288 rounds that name no audience. */
     public static final long MAX_ROUND_BYTES_PER_HOME = 256 << 20;

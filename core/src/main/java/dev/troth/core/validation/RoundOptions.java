@@ -9,12 +9,13 @@ import dev.troth.proto.ApiError;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
 import dev.troth.protocol.ApiErrors;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The options of a round that rules version 4 added, and the limits that they put on a pledge. */
+/** The options of a round that rules versions 4 and 6 added, and the limits that they put on a pledge. */
 public final class RoundOptions {
     private RoundOptions() {}
 
@@ -36,6 +37,33 @@ public final class RoundOptions {
                 .mapToInt(WireSchema::getFirstVersion)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns whether the round's selection comes from a solver beside the fold. */
+    public static boolean needsSolver(RoundTerms terms) {
+        return terms.hasIntervals() || terms.getZoneLimitsCount() > 0;
+    }
+
+    /** Returns whether the round may leave out a pledge whose condition holds, or call it in part. */
+    public static boolean hasSurplus(RoundTerms terms) {
+        return terms.getCapKw() != 0 || needsSolver(terms);
+    }
+
+    /** Returns the window of a pledge with valid terms. */
+    public static Window getWindow(RoundTerms round, PledgeTerms pledge) {
+        return pledge.hasWindow() ? pledge.getWindow() : round.getWindow();
+    }
+
+    /** Returns the end of the round's first interval, or of its window. An outcome must reach every owner before it. */
+    public static long getFirstEndMillis(RoundTerms terms) {
+        return terms.hasIntervals()
+                ? terms.getWindow().getStartMillis() + terms.getIntervals().getDurationMillis()
+                : terms.getWindow().getEndMillis();
+    }
+
+    /** Returns the largest of {@code amountsKw}, or 0. */
+    public static long getPeakKw(List<Long> amountsKw) {
+        return amountsKw.stream().reduce(0L, Math::max);
     }
 
     /** Returns whether the home reacts to a missing acknowledgement with more than a warning. */
@@ -73,9 +101,9 @@ public final class RoundOptions {
         return problem == null ? null : ApiErrors.create(ERROR_CODE_INVALID_ARGUMENT, problem);
     }
 
-    /** Returns false if {@link #checkPledge} admits every pledge without {@code standby}. */
+    /** Returns false if {@link #checkPledge} admits every pledge without {@code standby}, a window or a group. */
     public static boolean restrictsPledges(RoundTerms round) {
-        return round.hasMaxPricePerMwh() || round.getMaxKw() != 0 || round.getZonesCount() > 0;
+        return round.hasMaxPricePerMwh() || round.getMaxKw() != 0 || round.getZonesCount() > 0 || needsSolver(round);
     }
 
     /** Returns those of a resource's {@code zones} that the {@code zone_limits} of {@code round} name, ascending. */
@@ -108,6 +136,6 @@ public final class RoundOptions {
             return "resource=" + pledge.getResource() + (zone.isEmpty() ? " has no zone" : " has zone=" + zone)
                     + ", but the round's zones are " + ViewText.truncate(String.join(", ", round.getZonesList()));
         }
-        return null;
+        return DayChecks.findPledgeProblem(round, pledge);
     }
 }

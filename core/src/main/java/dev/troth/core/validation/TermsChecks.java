@@ -34,7 +34,7 @@ final class TermsChecks {
         checkRange("capacity_kw", terms.getCapacityKw(), terms.getScheduleCount() == 0 ? 1 : 0, maxCapacityKw);
         checkOptionalName("product", terms.getProduct());
         checkOptionalName("zone", terms.getZone());
-        checkAbsent("zones", terms.getZonesCount() > 0);
+        checkNames("zones", terms.getZonesList(), Limits.MAX_ZONES_PER_RESOURCE);
         checkNames("agents", terms.getAgentsList(), Limits.MAX_AGENTS_PER_RESOURCE);
 
         checkSize("schedule", terms.getScheduleCount(), Limits.MAX_SCHEDULE_STEPS, "steps");
@@ -60,9 +60,7 @@ final class TermsChecks {
 
     static void checkRound(RoundTerms terms) throws InvalidFieldException {
         checkNoUnknownField("terms", terms);
-        checkAbsent("intervals", terms.hasIntervals());
-        checkAbsent("zone_limits", terms.getZoneLimitsCount() > 0);
-        checkRange("target_kw", terms.getTargetKw(), 1, Limits.MAX_TOTAL_KW);
+        checkRange("target_kw", terms.getTargetKw(), terms.hasIntervals() ? 0 : 1, Limits.MAX_TOTAL_KW);
         checkTime("deadline", terms.getDeadlineMillis());
         checkWindow("window", terms.getWindow(), Limits.MAX_WINDOW_MILLIS);
         checkAfterDeadline("window.end", terms.getWindow().getEndMillis(), terms);
@@ -78,6 +76,7 @@ final class TermsChecks {
             checkTime("decide_by", terms.getDecideByMillis());
             checkAfterDeadline("decide_by", terms.getDecideByMillis(), terms);
         }
+        DayChecks.checkRound(terms);
         if (terms.getCapKw() != 0) {
             checkRange("cap_kw", terms.getCapKw(), terms.getTargetKw(), Limits.MAX_TOTAL_KW);
         }
@@ -96,11 +95,11 @@ final class TermsChecks {
 
     private static void checkContingencies(RoundTerms terms) throws InvalidFieldException {
         checkRange("standby_kw", terms.getStandbyKw(), 0, Limits.MAX_TOTAL_KW);
-        if (terms.getStandbyKw() != 0 && terms.getCapKw() == 0 && terms.getMaxKw() == 0) {
+        if (terms.getStandbyKw() != 0 && terms.getMaxKw() == 0 && !RoundOptions.hasSurplus(terms)) {
             throw new InvalidFieldException(
                     "standby_kw", "needs cap_kw or max_kw, because a round without a cap has no surplus pledges");
         }
-        checkRange("required_kw", terms.getRequiredKw(), 0, terms.getTargetKw());
+        checkRange("required_kw", terms.getRequiredKw(), 0, Defaults.getTargetKw(terms));
         long earliestStartMillis = terms.getDeadlineMillis() + Limits.STAND_DOWN_LEAD_MILLIS;
         if (terms.getRequiredKw() != 0 && terms.getWindow().getStartMillis() <= earliestStartMillis) {
             throw new InvalidFieldException(
@@ -127,8 +126,7 @@ final class TermsChecks {
         checkNoUnknownField("terms", terms);
         checkOwnId("resource", terms.getResource(), organizationId);
         checkRange("kw", terms.getKw(), 1, Limits.MAX_PLEDGE_KW);
-        checkAbsent("window", terms.hasWindow());
-        checkAbsent("group", terms.hasGroup());
+        DayChecks.checkPledge(terms);
         if (terms.getMinKw() != 0) {
             checkRange("min_kw", terms.getMinKw(), 1, terms.getKw());
         }
@@ -145,12 +143,6 @@ final class TermsChecks {
         }
         if (terms.hasCondition()) {
             ConditionChecks.checkCondition(terms.getCondition());
-        }
-    }
-
-    private static void checkAbsent(String field, boolean isPresent) throws InvalidFieldException {
-        if (isPresent) {
-            throw new InvalidFieldException(field, "is not supported by this release");
         }
     }
 

@@ -57,7 +57,7 @@ public final class Validation {
             TermsChecks.checkPledge(offer.getName(), offer.getTerms(), senderId);
             checkName("product", offer.getProduct());
             checkOptionalName("zone", offer.getZone());
-            FieldChecks.checkNames("zones", offer.getZonesList(), Limits.MAX_ZONES_PER_ROUND);
+            FieldChecks.checkNames("zones", offer.getZonesList(), Limits.MAX_ZONES_PER_RESOURCE);
         });
     }
 
@@ -115,6 +115,9 @@ public final class Validation {
             case RETIRE_ORGANIZATION -> checkRetirement(command.getRetireOrganization());
             case FORWARD_OUTCOME -> checkNoUnknownField("request", command.getForwardOutcome());
             case REGISTRY -> RegistryChecks.checkCommand(command.getRegistry());
+            case PROPOSE_DAY -> checkOwnId("round_id", command.getProposeDay().getRoundId(), organizationId);
+            case END_DAY_SEARCH ->
+                checkOwnId("round_id", command.getEndDaySearch().getRoundId(), organizationId);
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");
         }
     }

@@ -2,7 +2,8 @@ package dev.troth.core.escrow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troth.core.escrow.GroupEscrow.Member;
+import dev.troth.core.owner.resource.GroupEscrow;
+import dev.troth.core.owner.resource.GroupEscrow.Member;
 import dev.troth.proto.CapacityStep;
 import dev.troth.proto.PledgeGroup;
 import dev.troth.proto.Window;
@@ -23,22 +24,31 @@ class GroupEscrowTest {
         return PledgeGroup.newBuilder().setMaxCount(maxCount).setMaxKwh(maxKwh).build();
     }
 
+    /** Adds half of the members one at a time, as an owner does. */
+    private static GroupEscrow createEscrow(PledgeGroup group, List<Member> members) {
+        var escrow = new GroupEscrow(group, members.subList(0, members.size() / 2));
+        for (Member member : members.subList(members.size() / 2, members.size())) {
+            escrow = escrow.withMember(member);
+        }
+        return escrow;
+    }
+
     @Test
     void batteryOffersEveryHourAndHoldsItsRatingOnce() {
         List<Member> members = IntStream.range(0, 24)
                 .mapToObj(hour -> new Member(createHours(hour, hour + 1), 10_000))
                 .toList();
         Window day = createHours(0, 24);
-        assertThat(GroupEscrow.computePower(members))
+        assertThat(createEscrow(createGroup(0, 0), members).getPower())
                 .containsExactly(CapacityStep.newBuilder()
                         .setWindow(day)
                         .setCapacityKw(10_000)
                         .build());
-        assertThat(GroupEscrow.computeEnergyKwMillis(createGroup(0, 20_000), members, day))
+        assertThat(createEscrow(createGroup(0, 20_000), members).computeEnergyKwMillis(day))
                 .isEqualTo(20_000 * HOUR);
-        assertThat(GroupEscrow.computeEnergyKwMillis(createGroup(3, 0), members, day))
+        assertThat(createEscrow(createGroup(3, 0), members).computeEnergyKwMillis(day))
                 .isEqualTo(30_000 * HOUR);
-        assertThat(GroupEscrow.computeEnergyKwMillis(createGroup(3, 0), members, createHours(23, 48)))
+        assertThat(createEscrow(createGroup(3, 0), members).computeEnergyKwMillis(createHours(23, 48)))
                 .isEqualTo(10_000 * HOUR);
     }
 
@@ -48,7 +58,7 @@ class GroupEscrowTest {
         List<Member> members = Stream.generate(() -> new Member(month, 1_000_000_000))
                 .limit(100)
                 .toList();
-        assertThat(GroupEscrow.computeEnergyKwMillis(createGroup(0, 0), members, month))
+        assertThat(createEscrow(createGroup(0, 0), members).computeEnergyKwMillis(month))
                 .isEqualTo(1_000_000_000 * month.getEndMillis());
     }
 
@@ -62,9 +72,9 @@ class GroupEscrowTest {
                     .toList();
             PledgeGroup group = createGroup(random.nextInt(4), random.nextBoolean() ? 0 : random.nextInt(1, 20));
             Window period = createHours(random.nextInt(4), random.nextInt(4, 11));
-            assertThat(GroupEscrow.computeEnergyKwMillis(group, members, period))
+            assertThat(createEscrow(group, members).computeEnergyKwMillis(period))
                     .isGreaterThanOrEqualTo(findWorstEnergy(group, members, period));
-            List<CapacityStep> steps = GroupEscrow.computePower(members);
+            List<CapacityStep> steps = createEscrow(createGroup(0, 0), members).getPower();
             for (int hour = 0; hour < 11; hour++) {
                 Window instant = createHours(hour, hour + 1);
                 assertThat(steps.stream()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.RebuiltEscrow;
+import dev.troth.core.home.day.DayTask;
 import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
@@ -234,6 +235,10 @@ final class TestOrganization {
     }
 
     /** Returns whether no timer but that of pruning is set. */
+    List<DayTask> listDayTasks() {
+        return machine.listDayTasks();
+    }
+
     boolean isIdle() {
         // Owners probe a home until the window starts, so the timers of the probes and their acknowledgements never
         // end.

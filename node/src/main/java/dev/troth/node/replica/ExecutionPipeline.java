@@ -6,6 +6,7 @@ import dev.troth.core.block.ExecutedBlock;
 import dev.troth.core.block.PreparedBlock;
 import dev.troth.core.block.SealedBlock;
 import dev.troth.ledger.InvariantViolation;
+import dev.troth.node.day.DayDriver;
 import dev.troth.node.replica.BlockSource.CommittedBlock;
 import dev.troth.node.replica.certification.Certifier;
 import dev.troth.node.runtime.Stages;
@@ -40,6 +41,7 @@ final class ExecutionPipeline {
     private final CheckpointWriter checkpoints;
     private final StageTimer timer;
     private final BackgroundSolver solver;
+    private final DayDriver days;
     private final Consumer<SealedBlock> beforeSigning;
     private final Consumer<SealedBlock> onSealed;
 
@@ -71,6 +73,7 @@ final class ExecutionPipeline {
             CheckpointWriter checkpoints,
             StageTimer timer,
             BackgroundSolver solver,
+            DayDriver days,
             Consumer<SealedBlock> beforeSigning,
             Consumer<SealedBlock> onSealed) {
         this.stages = stages;
@@ -82,6 +85,7 @@ final class ExecutionPipeline {
         this.checkpoints = checkpoints;
         this.timer = timer;
         this.solver = solver;
+        this.days = days;
         this.beforeSigning = beforeSigning;
         this.onSealed = onSealed;
         this.executedHeight = executor.getLoadedHeight();
@@ -201,6 +205,7 @@ final class ExecutionPipeline {
 
         stages.seal().execute(() -> sealBlock(block, executed));
         solver.addDecisions(executor.listBackgroundDecisions());
+        days.onExecuted(executor.listDayTasks(), executed.getOutput().timeMillis());
         if (!isPreparingDecisions) {
             prepareDecisions();
         }

@@ -17,6 +17,7 @@ import dev.troth.ledger.archive.BlockArchive;
 import dev.troth.ledger.key.KeySets;
 import dev.troth.ledger.key.MembershipChallenge;
 import dev.troth.node.clock.GroupClock;
+import dev.troth.node.day.DayDriver;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
@@ -143,6 +144,7 @@ public final class Replica implements ReplicaService {
     private final Readiness readiness;
     private final OverdueEffectDecliner overdueEffects;
     private final OutcomeForwarder outcomeForwarder;
+    private final DayDriver dayDriver;
     private final KeySetGuard keySetGuard;
     private final TokenLookup tokenLookup;
     private final MembershipProver membership;
@@ -265,6 +267,11 @@ public final class Replica implements ReplicaService {
                 history,
                 router,
                 () -> replicaId.equals(log.getStatus().leaderId()));
+        dayDriver = new DayDriver(
+                environment,
+                stages.publish(),
+                router::submit,
+                () -> replicaId.equals(log.getStatus().leaderId()));
         pipeline = new ExecutionPipeline(
                 stages,
                 new BlockSource(history, log, transfers),
@@ -274,6 +281,7 @@ public final class Replica implements ReplicaService {
                 checkpoints,
                 timer,
                 solver,
+                dayDriver,
                 overdueEffects::inspectBlock,
                 proposer::onSealed);
         keySetGuard = new KeySetGuard(replicaId, stages.publish(), links, signer, waiters, readiness::isCaughtUp);
@@ -685,6 +693,7 @@ public final class Replica implements ReplicaService {
         proposer.setGroupHeapBytes(groupHeap.getMajorityHeapBytes());
         overdueEffects.onTick();
         outcomeForwarder.onTick();
+        dayDriver.onTick();
         router.expireRequests(links.getMaxRoundTrip(links.getConnectedReplicaIds()));
         waiters.expireWaiters();
         readiness.probeLeader();

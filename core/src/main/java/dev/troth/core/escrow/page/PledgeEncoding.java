@@ -39,7 +39,8 @@ public final class PledgeEncoding implements PledgeRowEncoding {
             PledgeField.CONSUMED_BY_DECLINE,
             PledgeField.RETAINED,
             PledgeField.TARGET_LOSS_NOTIFIED,
-            PledgeField.HOLD_DEFERRED);
+            PledgeField.HOLD_DEFERRED,
+            PledgeField.DAY_OPTIONS);
 
     private static final PledgeField[] VALUE_ARRAY = VALUES.toArray(PledgeField[]::new);
 

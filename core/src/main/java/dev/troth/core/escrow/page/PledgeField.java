@@ -43,6 +43,8 @@ public record PledgeField(int word, int shift, int width) {
 
     /** Since rules version 4, in which a call lets a round lose its target twice. */
     public static final PledgeField TARGET_LOSS_NOTIFIED = new PledgeField(1, 52, 1);
+    /** Since rules version 6. The options have a window or a group. */
+    public static final PledgeField DAY_OPTIONS = new PledgeField(1, 58, 1);
 
     /** Since rules version 6: the round's event has set the outcome's fields, and the resource has yet to end the hold. */
     public static final PledgeField HOLD_DEFERRED = new PledgeField(1, 53, 1);

@@ -28,7 +28,9 @@ public final class Activations {
                 PledgeSets.unite(selection.getMembers(), round.getDisplaced()), round.selectCancelled());
         BitSet issuable = PledgeSets.subtract(undeclined, unissuable);
         BitSet holding = Mutation.DEPENDENTS_NOT_NOTIFIED.isActive() ? issuable : selection.solve(issuable);
-        Notice.Builder notice = Notice.newBuilder().setRemainingKw(selection.getTotalKw(holding));
+        Notice.Builder notice = Notice.newBuilder()
+                .setRemainingKw(selection.getTotalKw(holding))
+                .addAllIntervalRemainingKw(selection.listIntervalKw(holding));
         PledgeSets.forEachNumber(PledgeSets.subtract(undeclined, holding), notice::addLostNumbers);
         return round.newLinkedEvent().setNoticeSent(notice).build();
     }

@@ -8,6 +8,7 @@ import dev.troth.proto.EffectNotice;
 import dev.troth.proto.EffectWarning;
 import dev.troth.proto.StoredEffect;
 import dev.troth.proto.StoredEffects;
+import dev.troth.proto.Window;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,12 +79,14 @@ final class EffectChunk {
     static final class Writer {
         private final WireWriter output = new WireWriter();
         private String lastRoundId = "";
+        private Window lastWindow = Window.getDefaultInstance();
         private EffectWarning lastWarning = EffectWarning.getDefaultInstance();
 
         void add(IssuedEffect effect) {
             int mark = output.beginMessage(StoredEffects.EFFECTS_FIELD_NUMBER);
-            if (!effect.roundId().equals(lastRoundId)) {
+            if (!effect.roundId().equals(lastRoundId) || !effect.window().equals(lastWindow)) {
                 lastRoundId = effect.roundId();
+                lastWindow = effect.window();
                 output.writeString(StoredEffect.ROUND_ID_FIELD_NUMBER, effect.roundId());
                 output.writeMessage(StoredEffect.WINDOW_FIELD_NUMBER, effect.window());
             }

@@ -1,0 +1,2 @@
+/** What an owner holds of its resources. */
+package dev.troth.core.owner.resource;

@@ -1,0 +1,2 @@
+/** Runs the solver and the verifier of rounds with intervals or zone limits, beside the fold. */
+package dev.troth.node.day;
