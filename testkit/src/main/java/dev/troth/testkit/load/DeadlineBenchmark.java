@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class DeadlineBenchmark {
     private static final int PRELOAD_PLEDGES_PER_SECOND = 100_000;
     private static final Duration MEASURED_DURATION = Duration.ofSeconds(4);
-    private static final Duration GATE_DURATION = Duration.ofSeconds(12);
+    /** The deadline is in its middle. */
+    private static final Duration GATE_DURATION =
+            RecordedOrganization.getMaxAcknowledgementDelay().plusSeconds(3).multipliedBy(2);
 
     private static final boolean COMPARES_HEADERS = !Boolean.getBoolean("ignore-headers");
 
@@ -128,7 +130,7 @@ final class DeadlineBenchmark {
         }
         return String.format(
                 Locale.ROOT,
-                "  until %+5d ms: %s; in all %d KiB of input, %d events of %d KiB, %d effects, %d messages of %d KiB sent",
+                "  until %+5d ms: %s; in all %d KiB of input, %d events of %d KiB, %d effects, %d messages of %d KiB sent; longest fold %.1f ms",
                 offsetMillis,
                 costs.formatPerUnit(roundCount),
                 inputBytes >> 10,
@@ -136,7 +138,8 @@ final class DeadlineBenchmark {
                 eventBytes >> 10,
                 effectCount,
                 messageCount,
-                messageBytes >> 10);
+                messageBytes >> 10,
+                costs.getMaxCpuNanos("fold") / 1e6);
     }
 
     private SealedBlock executeBlock(RecordedBlock block, StageCosts costs) {

@@ -24,6 +24,7 @@ import dev.troth.proto.RespondToEffectRequest;
 import dev.troth.proto.Role;
 import dev.troth.proto.Slice;
 import dev.troth.protocol.Identifiers;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -51,7 +52,10 @@ final class RecordedOrganization {
     private static final int COMMON_DEADLINE_WORK = 140_000;
     private static final int PLEDGE_MEMORY_GIB = 3;
     private static final long CHECKPOINT_LEAD_MILLIS = 1_500;
-    private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 3_000;
+    private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = Long.getLong("acknowledgement-millis", 3_000);
+    /** Each organization adds its own delay, up to this. */
+    private static final long ACKNOWLEDGEMENT_SPREAD_MILLIS = Long.getLong("acknowledgement-spread-millis", 0);
+
     private static final int MAX_ACKNOWLEDGEMENTS_PER_BLOCK = 5_000;
     private static final int DECLINE_PERCENT = Integer.getInteger("decline-percent", 0);
     private static final int MEMBER_COUNT = 3;
@@ -75,6 +79,7 @@ final class RecordedOrganization {
     private final Map<String, List<OutgoingBatch>> unsentBatches = new TreeMap<>();
 
     private final Deque<DueAcknowledgement> acknowledgements = new ArrayDeque<>();
+    private final long acknowledgementDelayMillis;
 
     private Block.Builder nextBlock = Block.newBuilder();
     private long nextTimerMillis = Long.MAX_VALUE;
@@ -93,6 +98,13 @@ final class RecordedOrganization {
                 .limit(MEMBER_COUNT)
                 .toList();
         executor = BlockExecutor.load(store);
+        acknowledgementDelayMillis = ACKNOWLEDGEMENT_DELAY_MILLIS
+                + new SplittableRandom(id.hashCode()).nextLong(ACKNOWLEDGEMENT_SPREAD_MILLIS + 1);
+    }
+
+    /** Returns the longest time from an effect to its acknowledgement. */
+    static Duration getMaxAcknowledgementDelay() {
+        return Duration.ofMillis(ACKNOWLEDGEMENT_DELAY_MILLIS + ACKNOWLEDGEMENT_SPREAD_MILLIS);
     }
 
     Organization toProto() {
@@ -163,7 +175,7 @@ final class RecordedOrganization {
                     Math.max(commonDeadlineMillis, sealed.getOutput().commonDeadlineMillis());
             for (IssuedEffect effect : sealed.getOutput().effects()) {
                 acknowledgements.add(new DueAcknowledgement(
-                        timeMillis + ACKNOWLEDGEMENT_DELAY_MILLIS, Identifiers.join(id, effect.pledgeName())));
+                        timeMillis + acknowledgementDelayMillis, Identifiers.join(id, effect.pledgeName())));
             }
         }
         Checkpoint checkpoint = sealed.getCheckpoint();

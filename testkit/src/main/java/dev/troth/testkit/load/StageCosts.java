@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 final class StageCosts {
     private static final class Cost {
         long cpuNanos;
+        long maxCpuNanos;
         long allocatedBytes;
     }
 
@@ -22,7 +23,9 @@ final class StageCosts {
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         long startNanos = threads.getCurrentThreadCpuTime();
         T result = work.get();
-        cost.cpuNanos += threads.getCurrentThreadCpuTime() - startNanos;
+        long cpuNanos = threads.getCurrentThreadCpuTime() - startNanos;
+        cost.cpuNanos += cpuNanos;
+        cost.maxCpuNanos = Math.max(cost.maxCpuNanos, cpuNanos);
         cost.allocatedBytes += threads.getCurrentThreadAllocatedBytes() - startBytes;
         return result;
     }
@@ -32,6 +35,11 @@ final class StageCosts {
             work.run();
             return stage;
         });
+    }
+
+    /** Returns the CPU time of the longest run of {@code stage}, or 0. */
+    long getMaxCpuNanos(String stage) {
+        return costs.getOrDefault(stage, new Cost()).maxCpuNanos;
     }
 
     /** Returns each stage's cost and their sum, divided by {@code unitCount}. */
