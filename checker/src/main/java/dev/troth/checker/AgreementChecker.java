@@ -288,6 +288,11 @@ final class AgreementChecker {
             violations.add(
                     EFFECTS_MATCH_OUTCOME, "the effect of %s was withheld, but its condition holds", pledge.getId());
         }
+        if (local.acknowledgedAtMillis == 0
+                ? pledge.acknowledged
+                : local.acknowledgedAtMillis <= settledByMillis && !pledge.responded) {
+            violations.add(WARNINGS, "only one of the owner and the home has an acknowledgement of %s", pledge.getId());
+        }
         boolean takesReport = pledge.withdrawn ? round.version.includesVersion3() : round.version.includesVersion2();
         boolean reportIsDue = takesReport && local.cancelledAtMillis <= settledByMillis;
         boolean awaitsTimeout = pledge.timedOut && round.contingencies.changeMillis > settledByMillis;

@@ -212,6 +212,7 @@ final class EscrowModel {
                     AutomaticDeclines.checkCause(
                             round, pledge, event.getEffectResponded().getCause(), block, violations);
                     if (event.getEffectResponded().getResponse() == EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED) {
+                        pledge.acknowledgedAtMillis = block.getTimeMillis();
                         AutomaticDeclines.checkAcknowledgement(round, pledge, owner, block, violations);
                     }
                 }

@@ -18,6 +18,9 @@ final class HomeModel {
     /** Block time without the home's outages, leader changes and clock jumps. */
     long runningMillis;
 
+    /** The rounds that have ever awaited a reassessment, which bounds those that await one now. */
+    int reassessedRoundCount;
+
     private long leaderTerm;
 
     /** Of the last block that was not behind a stall. */

@@ -66,6 +66,10 @@ final class LocalPledge {
     boolean acknowledgementExpired;
     long effectHeight;
     long effectMillis;
+
+    /** The block time of the acknowledgement, or 0. */
+    long acknowledgedAtMillis;
+
     boolean effectLate;
     EffectResponse effectResponse = EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
     long cancelledAtMillis;

@@ -258,6 +258,7 @@ final class MessageChecker {
                     RECALL,
                     APPLIED,
                     EFFECT_REPORT,
+                    EFFECTS_ACKNOWLEDGED,
                     CONFIRMED,
                     ACTIVATED,
                     DELIVERY_REPORT,

@@ -229,6 +229,7 @@ final class OrganizationModel {
                     GRANTS_REPORTED,
                     APPLIED,
                     EFFECT_REPORTED,
+                    EFFECTS_ACKNOWLEDGED,
                     CONFIRMED,
                     ACTIVATION_APPLIED -> true;
             default -> false;

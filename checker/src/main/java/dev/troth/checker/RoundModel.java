@@ -95,7 +95,7 @@ final class RoundModel implements ReachabilityScan.Round {
 
     private final Violations violations;
 
-    private final HomeModel home;
+    final HomeModel home;
 
     /** Serialized, because offers are most of a round's memory and a decline may need them at any later time. */
     private final List<ByteString> offers = new ArrayList<>();
@@ -171,6 +171,9 @@ final class RoundModel implements ReachabilityScan.Round {
         if (event.hasParticipantRetired()) {
             applyRetirement(event.getParticipantRetired(), timeMillis);
         }
+        for (int number : event.getEffectsAcknowledged().getNumbersList()) {
+            applyReport(number, EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED, sender, timeMillis);
+        }
         applyEvent(event, sender, timeMillis);
         if (hashes != null) {
             hashes.apply(event, timeMillis);
@@ -193,19 +196,21 @@ final class RoundModel implements ReachabilityScan.Round {
             }
         }
         for (int number : retirement.getDeclinedNumbersList()) {
-            applyEvent(
-                    RoundEvent.newBuilder()
-                            .setEffectReported(EffectReport.newBuilder()
-                                    .setNumber(number)
-                                    .setResponse(EffectResponse.EFFECT_RESPONSE_DECLINED))
-                            .build(),
-                    ownerId,
-                    timeMillis);
+            applyReport(number, EffectResponse.EFFECT_RESPONSE_DECLINED, ownerId, timeMillis);
             HomePledge pledge = findPledge(number);
             if (settlement == null && outcome == null && pledge != null) {
                 new SettlementModel(this, violations).cancelPledge(pledge);
             }
         }
+    }
+
+    /** Applies one pledge's part of an event that lists several. */
+    private void applyReport(int number, EffectResponse response, String ownerId, long timeMillis) {
+        EffectReport report = EffectReport.newBuilder()
+                .setNumber(number)
+                .setResponse(response)
+                .build();
+        applyEvent(RoundEvent.newBuilder().setEffectReported(report).build(), ownerId, timeMillis);
     }
 
     private void applyEvent(RoundEvent event, String sender, long timeMillis) {

@@ -32,6 +32,7 @@ record RulesVersion(int number) {
                     VALIDITY_REPORTED,
                     ACKNOWLEDGEMENT_OVERDUE,
                     ACKNOWLEDGEMENT_TIMED_OUT -> includesVersion4();
+            case EFFECTS_ACKNOWLEDGED -> includesVersion6();
             default -> true;
         };
     }

@@ -2,6 +2,7 @@ package dev.troth.checker;
 
 import static dev.troth.checker.Check.WARNINGS;
 
+import dev.troth.proto.Warning;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -14,6 +15,9 @@ final class WarningDelayChecker {
 
     /** The work of a round's warning timer, without that for its pledges. */
     private static final long ROUND_WORK = 10;
+
+    /** A round can have that timer beside a reassessment, which evaluates its standby too. */
+    private static final long REASSESSED_WORK_FACTOR = 3;
 
     /**
      * The scans that found a warning missing since {@code firstMillis}, while the round had sent {@code sentCount}.
@@ -51,7 +55,8 @@ final class WarningDelayChecker {
         if (timeMillis >= nextScanMillis) {
             nextScanMillis = timeMillis + SCAN_INTERVAL_MILLIS;
             long backlogWork = delaysByRound.keySet().stream()
-                    .mapToLong(round -> ROUND_WORK + round.pledges.size())
+                    .mapToLong(round -> (ROUND_WORK + round.pledges.size())
+                            * (round.warnings != null && round.warnings.wasReassessed ? REASSESSED_WORK_FACTOR : 1))
                     .sum();
             delaysByRound.entrySet().removeIf(entry -> !scanRound(entry, timeMillis, timerWork + backlogWork));
         }
@@ -64,14 +69,16 @@ final class WarningDelayChecker {
         if (warnings == null || timeMillis < warnings.getTimeoutMillis()) {
             return true;
         }
-        if (warnings.findMissingWarning() == null) {
+        Warning missing = warnings.findMissingWarning();
+        if (missing == null) {
             return false;
         }
         Delay previous = entry.getValue();
         int sentCount = warnings.sentWarnings.size();
+        long backlogMillis = warnings.getMaxBacklogMillis(missing);
         if (previous.sentCount() != sentCount) {
             entry.setValue(new Delay(timeMillis, dueWork, sentCount, 1));
-        } else if (timeMillis >= previous.firstMillis() + warnings.getMaxUpdateDelayMillis()
+        } else if (timeMillis >= previous.firstMillis() + warnings.getMaxUpdateDelayMillis() + backlogMillis
                 && timerWork >= previous.dueWork()) {
             entry.setValue(new Delay(previous.firstMillis(), previous.dueWork(), sentCount, previous.scanCount() + 1));
         }

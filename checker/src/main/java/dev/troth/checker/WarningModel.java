@@ -27,6 +27,9 @@ final class WarningModel {
     private static final long NOTICE_WAIT_MILLIS = 1_000;
     private static final long MIN_UPDATE_DELAY_MILLIS = 100;
     private static final long OFFER_BYTES_PER_DELAY_MILLISECOND = 1_000;
+    private static final long BACKLOG_MILLIS_PER_REASSESSMENT = 4;
+    private static final long LEAD_DIVISOR = 8;
+    private static final long MIN_BACKLOG_LIMIT_MILLIS = 1_000;
 
     /** The list of a Warning that names a pledge. */
     enum Status {
@@ -69,6 +72,11 @@ final class WarningModel {
     private final BitSet expiredNumbers = new BitSet();
     private long changeMillis;
 
+    /** Whether an acknowledgement has followed the last warning, and has left others outstanding. */
+    private boolean awaitsReassessment;
+
+    boolean wasReassessed;
+
     /** Since when a notice has been due, or {@link Long#MAX_VALUE}. */
     private long noticeDueMillis = Long.MAX_VALUE;
 
@@ -104,6 +112,7 @@ final class WarningModel {
                     STANDBY_CALLED,
                     ACKNOWLEDGEMENT_TIMED_OUT,
                     PARTICIPANT_RETIRED -> changeMillis = timeMillis;
+            case EFFECTS_ACKNOWLEDGED -> applyAcknowledgements(timeMillis);
             case VALIDITY_REPORTED -> {
                 expiredNumbers.set(
                         event.getValidityReported().getNumber(),
@@ -124,7 +133,7 @@ final class WarningModel {
             return;
         }
         Warning missing = findMissingWarning();
-        if (missing != null) {
+        if (missing != null && changeMillis + getMaxUpdateDelayMillis() + getMaxBacklogMillis(missing) <= timeMillis) {
             violations.add(WARNINGS, "round %s did not send the warning %s", round.id, Json.print(missing));
         }
     }
@@ -140,6 +149,33 @@ final class WarningModel {
     /** The home's delay grows with the size of the round. */
     long getMaxUpdateDelayMillis() {
         return MIN_UPDATE_DELAY_MILLIS + round.sumOfferBytes() / OFFER_BYTES_PER_DELAY_MILLISECOND;
+    }
+
+    /** Returns how long the home's other rounds may delay {@code missing}, which is 0 unless that only reduces the risk. */
+    long getMaxBacklogMillis(Warning missing) {
+        boolean reducesRisk = awaitsReassessment
+                && missing.getAssuredKw() >= sentWarnings.getLast().getAssuredKw()
+                && missing.getUnacknowledgedNumbersCount() + missing.getCancelledNumbersCount() == 0
+                && missing.getAtRiskNumbersList().stream()
+                        .allMatch(number -> statuses.get(number) == Status.UNACKNOWLEDGED);
+        long leadMillis = round.terms.getWindow().getStartMillis() - warningMillis;
+        return reducesRisk
+                ? Math.min(
+                        BACKLOG_MILLIS_PER_REASSESSMENT * round.home.reassessedRoundCount,
+                        Math.max(MIN_BACKLOG_LIMIT_MILLIS, leadMillis / LEAD_DIVISOR))
+                : 0;
+    }
+
+    /** Requires that the round has applied the acknowledgements. */
+    private void applyAcknowledgements(long timeMillis) {
+        boolean leavesOthers = round.pledges.stream().anyMatch(pledge -> pledge.isCommitted() && !pledge.responded);
+        awaitsReassessment = leavesOthers && !sentWarnings.isEmpty();
+        boolean isLate =
+                timeMillis >= getTimeoutMillis() || round.pledges.stream().anyMatch(pledge -> pledge.silent);
+        if (leavesOthers && isLate && !wasReassessed) {
+            wasReassessed = true;
+            round.home.reassessedRoundCount++;
+        }
     }
 
     /** Returns the home and each owner of a committed pledge. */
@@ -203,6 +239,7 @@ final class WarningModel {
         sentWarnings.add(warning);
         Status.applyWarning(warning, statuses);
         warningMillis = timeMillis;
+        awaitsReassessment = false;
     }
 
     private boolean isKnown(Warning warning) {

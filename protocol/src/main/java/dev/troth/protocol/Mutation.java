@@ -15,6 +15,8 @@ public enum Mutation {
     ABORT_OMITS_TAKEN_CAPACITY,
     /** A round aborts for capacity that a rival only intends to commit. */
     ABORT_ON_EXPECTED,
+    /** An owner reports only the last of a block's acknowledgements in one round. */
+    ACKNOWLEDGEMENT_NOT_REPORTED,
     /** A leader activates the next rules version once one other member has confirmed it. */
     ACTIVATION_BY_ANY_MEMBER,
     /** An organization does not tell idle peers that it has activated a rules version. */
@@ -141,6 +143,8 @@ public enum Mutation {
     OLD_PROBE_COUNTED,
     /** One failed owner counts as the home's own lag, and prolongs the wait for its answer. */
     ONE_STALE_PEER_IS_LAG,
+    /** A home applies only the first number of an {@code effects_acknowledged}. */
+    ONLY_FIRST_ACKNOWLEDGEMENT_APPLIED,
     /** The home's own outage counts toward a round's grace. */
     OUTAGE_COUNTS_AS_GRACE,
     /** A decision that was solved in the background outlasts a decline. */
@@ -157,6 +161,10 @@ public enum Mutation {
     PEER_VERSION_IGNORED,
     /** A new energy budget does not count the commitments that were pruned. */
     PRUNED_ENERGY_FORGOTTEN,
+    /** An acknowledgement that leaves others outstanding updates no warning and enables no call. */
+    REASSESSMENT_OMITTED,
+    /** A reassessment is due after the shortest delay, however many others are pending. */
+    REASSESSMENT_WITHOUT_BACKLOG,
     /** The home keeps a recalled grant. */
     RECALL_IGNORED,
     /** A change of the registry is accepted again. */
@@ -189,6 +197,8 @@ public enum Mutation {
     STALE_PROBE_COUNTED,
     /** An answer stays fresh for ever. */
     STALE_VOTE_COUNTED,
+    /** A round searches for no call if each standby pledge exceeds {@code max_kw} at its full kW. */
+    STANDBY_MINIMUM_IGNORED,
     /** An organization that has never answered its early request counts as fresh. */
     UNANSWERED_EARLY_REQUEST_COUNTED,
     /** The further work of a common deadline ignores the size of the batches. */

@@ -51,6 +51,9 @@ final class AssuranceEvidence {
                     event.getEffectReported().getNumber() - 1,
                     event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
                             && timeMillis < opened.getTerms().getWindow().getEndMillis());
+        } else if (event.hasEffectsAcknowledged()) {
+            boolean isTimely = timeMillis < opened.getTerms().getWindow().getEndMillis();
+            event.getEffectsAcknowledged().getNumbersList().forEach(number -> acknowledged.set(number - 1, isTimely));
         } else if (event.hasValidityReported()) {
             expired.set(
                     event.getValidityReported().getNumber() - 1,

@@ -123,6 +123,15 @@ final class EffectEvidence {
                     }
                 });
             case EFFECT_REPORTED -> recordReport(event.getEffectReported(), ownerHeader.getOrganizationId());
+            case EFFECTS_ACKNOWLEDGED ->
+                event.getEffectsAcknowledged()
+                        .getNumbersList()
+                        .forEach(number -> recordReport(
+                                EffectReport.newBuilder()
+                                        .setNumber(number)
+                                        .setResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED)
+                                        .build(),
+                                ownerHeader.getOrganizationId()));
             case NOTICE_SENT ->
                 event.getNoticeSent().getLostNumbersList().forEach(number -> {
                     lost.set(number);

@@ -144,6 +144,9 @@ public final class EventDescriptions {
                                         + listPledges(event.getApplied().getStandbyList()) + " as standby");
             case ACTIVATED -> describeActivation(event.getActivated());
             case SETTLED -> "every participant has applied the outcome";
+            case EFFECTS_ACKNOWLEDGED ->
+                "reported the effects of "
+                        + listPledges(event.getEffectsAcknowledged().getNumbersList()) + " as acknowledged";
             case EFFECT_REPORTED ->
                 "reported the effect of "
                         + getPledgeId.apply(event.getEffectReported().getNumber()) + " as "

@@ -184,6 +184,7 @@ public final class ParticipationExplainer {
             case RECALL -> event.setRecallReceived(message.getRecall());
             case APPLIED -> event.setApplied(message.getApplied());
             case EFFECT_REPORT -> event.setEffectReported(message.getEffectReport());
+            case EFFECTS_ACKNOWLEDGED -> event.setEffectsAcknowledged(message.getEffectsAcknowledged());
             case ACTIVATED -> event.setActivationApplied(message.getActivated());
             default -> {}
         }

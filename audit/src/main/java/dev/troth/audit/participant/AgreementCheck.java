@@ -208,6 +208,8 @@ final class AgreementCheck {
                         "answers no listed Activate");
             case EFFECT_REPORT ->
                 requireAccepted(verified, List.of(message.getEffectReport().getNumber()));
+            case EFFECTS_ACKNOWLEDGED ->
+                requireAccepted(verified, message.getEffectsAcknowledged().getNumbersList());
             case VALIDITY_REPORT ->
                 requireAccepted(verified, List.of(message.getValidityReport().getNumber()));
             case DELIVERY_REPORT ->

@@ -58,6 +58,7 @@ public final class BlockMessages {
                         RECALL,
                         APPLIED,
                         EFFECT_REPORT,
+                        EFFECTS_ACKNOWLEDGED,
                         ACTIVATED,
                         CONFIRMED,
                         GRANT_REPORTS,

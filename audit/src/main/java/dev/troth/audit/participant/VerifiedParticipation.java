@@ -102,6 +102,7 @@ public record VerifiedParticipation(
                 case RETIREMENT_DECLINES -> message.getRetirementDeclines().getNumbersList();
                 case ACKNOWLEDGEMENT_TIMEOUT ->
                     message.getAcknowledgementTimeout().getNumbersList();
+                case EFFECTS_ACKNOWLEDGED -> message.getEffectsAcknowledged().getNumbersList();
                 case EFFECT_REPORT -> List.of(message.getEffectReport().getNumber());
                 default -> List.of();
             };

@@ -86,6 +86,10 @@ public final class StoredTimers {
         return timers.stream().limit(maxCount).toList();
     }
 
+    public int size() {
+        return timersByRound.size();
+    }
+
     public boolean isEmpty() {
         return timersByRound.isEmpty();
     }

@@ -50,11 +50,12 @@ final class ValidityTimers {
         if (round.getRules().has(Feature.WARNINGS)
                 && nowMillis < window.getEndMillis()
                 && request.getInstance().equals(pledge.getDetails().getInstance())) {
-            String key = getTimerKey(round.getId(), pledge.getIndex());
             long expiryMillis = Math.max(nowMillis + request.getValidForMillis(), window.getStartMillis());
-            timers.removeTimer(key);
+            if (!timers.isEmpty()) {
+                timers.removeTimer(getTimerKey(round.getId(), pledge.getIndex()));
+            }
             if (request.getValidForMillis() != 0 && expiryMillis < window.getEndMillis()) {
-                timers.addTimer(new StoredTimers.Timer(expiryMillis, key));
+                timers.addTimer(new StoredTimers.Timer(expiryMillis, getTimerKey(round.getId(), pledge.getIndex())));
             }
             if (pledge.getDetails().getAcknowledgementExpired()) {
                 recordValidity(round, pledge, /* isExpired= */ false);

@@ -159,6 +159,6 @@ record WarningState(
     private List<String> listOrganizations() {
         List<String> ids =
                 warning == null || !abandonedBy.isEmpty() ? abandonedBy : warning.getUnconfirmedOrganizationsList();
-        return ids.stream().limit(MAX_LISTED_ORGANIZATION_COUNT).toList();
+        return ids.subList(0, Math.min(ids.size(), MAX_LISTED_ORGANIZATION_COUNT));
     }
 }

@@ -102,6 +102,8 @@ final class Dispatcher {
             }
             results.add(batchResults);
         }
+        actors.escrow.sendAcknowledgements();
+        deliverLocalMessages();
         return results;
     }
 

@@ -106,6 +106,7 @@ final class InputPreparer {
                     RECALL,
                     APPLIED,
                     EFFECT_REPORT,
+                    EFFECTS_ACKNOWLEDGED,
                     CONFIRMED,
                     ACTIVATED,
                     GRANT_REPORTS,

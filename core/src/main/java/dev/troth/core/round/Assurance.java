@@ -61,6 +61,10 @@ final class Assurance {
         warning = WarningUpdates.applyUpdate(Objects.requireNonNullElse(warning, Warning.getDefaultInstance()), sent);
     }
 
+    boolean hasUnreportedEffects() {
+        return unreportedCount > 0;
+    }
+
     /** Returns false if no evaluation can find a reason to send a warning. */
     boolean mayWarn() {
         return unreportedCount > 0

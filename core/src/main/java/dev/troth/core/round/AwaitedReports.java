@@ -9,58 +9,65 @@ import java.util.List;
 
 /** The effects whose reports a home awaits, grouped by the outcome, call or activation that dispatched them. */
 final class AwaitedReports {
-    private final BitSet awaited = new BitSet(0);
+    /** The fields are those of {@link DispatchRow}. Only {@link AwaitedReports} changes {@code indexes}. */
+    record Dispatch(long timeMillis, long skippedMillis, BitSet indexes) {}
 
-    /** Oldest first. They can also list effects that are no longer awaited. */
-    private final List<DispatchRow> dispatches;
+    /** Oldest first. Their sets are disjoint, and none is empty. */
+    private final List<Dispatch> dispatches = new ArrayList<>(1);
 
     AwaitedReports(List<DispatchRow> rows) {
-        dispatches = new ArrayList<>(rows);
-        rows.forEach(row -> row.getNumbersList().forEach(number -> awaited.set(number - 1)));
+        for (DispatchRow row : rows) {
+            dispatches.add(new Dispatch(
+                    row.getTimeMillis(), row.getSkippedMillis(), PledgeSets.fromNumbers(row.getNumbersList())));
+        }
     }
 
-    /** An effect that is awaited already moves to the new dispatch. */
+    /** Takes ownership of {@code indexes}. An effect that is awaited already moves to the new dispatch. */
     void addDispatch(BitSet indexes, long timeMillis) {
-        awaited.andNot(indexes);
-        List<DispatchRow> remaining = toRows();
-        dispatches.clear();
-        dispatches.addAll(remaining);
-        DispatchRow.Builder dispatch = DispatchRow.newBuilder().setTimeMillis(timeMillis);
-        PledgeSets.forEachNumber(indexes, dispatch::addNumbers);
-        dispatches.add(dispatch.build());
-        awaited.or(indexes);
+        dispatches.forEach(dispatch -> dispatch.indexes().andNot(indexes));
+        dispatches.add(new Dispatch(timeMillis, 0, indexes));
+        dispatches.removeIf(dispatch -> dispatch.indexes().isEmpty());
     }
 
     /** Starts the running clock of the dispatches of the current block. */
     void startTimeouts(HomeContext home) {
-        dispatches.replaceAll(dispatch -> dispatch.getTimeMillis() == home.nowMillis()
-                ? dispatch.toBuilder().setSkippedMillis(home.skippedMillis()).build()
+        dispatches.replaceAll(dispatch -> dispatch.timeMillis() == home.nowMillis()
+                ? new Dispatch(dispatch.timeMillis(), home.skippedMillis(), dispatch.indexes())
                 : dispatch);
     }
 
     void remove(int index) {
-        awaited.clear(index);
+        for (int position = dispatches.size() - 1; position >= 0; position--) {
+            BitSet indexes = dispatches.get(position).indexes();
+            indexes.clear(index);
+            if (indexes.isEmpty()) {
+                dispatches.remove(position);
+            }
+        }
     }
 
     void clear() {
-        awaited.clear();
         dispatches.clear();
     }
 
     boolean isEmpty() {
-        return awaited.isEmpty();
+        return dispatches.isEmpty();
     }
 
-    /** Returns the dispatches that have an awaited effect, with only those effects. */
+    /** Requires that an effect is awaited. */
+    Dispatch getOldest() {
+        return dispatches.getFirst();
+    }
+
     List<DispatchRow> toRows() {
-        return dispatches.stream()
-                .map(dispatch -> dispatch.toBuilder()
-                        .clearNumbers()
-                        .addAllNumbers(dispatch.getNumbersList().stream()
-                                .filter(number -> awaited.get(number - 1))
-                                .toList())
-                        .build())
-                .filter(dispatch -> dispatch.getNumbersCount() > 0)
-                .toList();
+        List<DispatchRow> rows = new ArrayList<>(dispatches.size());
+        for (Dispatch dispatch : dispatches) {
+            DispatchRow.Builder row = DispatchRow.newBuilder()
+                    .setTimeMillis(dispatch.timeMillis())
+                    .setSkippedMillis(dispatch.skippedMillis());
+            PledgeSets.forEachNumber(dispatch.indexes(), row::addNumbers);
+            rows.add(row.build());
+        }
+        return rows;
     }
 }

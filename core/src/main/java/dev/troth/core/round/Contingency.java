@@ -44,6 +44,9 @@ final class Contingency {
     private long lossMillis;
     private long announcedKw;
 
+    /** Whether the last decision, which found no event, waits for owners. Only the wait that follows it reads this. */
+    boolean awaitsOwners;
+
     Contingency(ContingencyRow row) {
         retained = PledgeSets.decode(row.getRetained());
         callable = PledgeSets.decode(row.getCallable());
@@ -98,6 +101,7 @@ final class Contingency {
                 displaced.clear();
             }
             case EFFECT_REPORTED -> applyReport(round, event.getEffectReported(), timeMillis);
+            case EFFECTS_ACKNOWLEDGED -> applyAcknowledgements(round, event.getEffectsAcknowledged(), timeMillis);
             case PARTICIPANT_RETIRED ->
                 RetiredOwners.listDeclines(event.getParticipantRetired())
                         .forEach(report -> applyReport(round, report, timeMillis));
@@ -142,6 +146,11 @@ final class Contingency {
     /** Returns whether the round cannot settle yet. */
     boolean isPending() {
         return !callable.isEmpty() || !awaited.isEmpty();
+    }
+
+    /** Returns whether a standby pledge may rest on a silent effect, or on its owner, once that is reported. */
+    boolean mayReportEnableCall() {
+        return !(silent.isEmpty() && timedOut.isEmpty()) && !callable.isEmpty();
     }
 
     boolean hasStoodDown(long nowMillis) {
@@ -230,11 +239,24 @@ final class Contingency {
             round.requestEvaluation(timeMillis);
         } else if (wasPending && !isPending()) {
             round.requestEvaluation(timeMillis);
-        } else if (!(silent.isEmpty() && timedOut.isEmpty()) && !callable.isEmpty()) {
-            // A standby pledge may rest on this effect, or on its owner, from now on.
+        } else if (mayReportEnableCall()) {
             round.requestEvaluation(timeMillis + WarningRules.getUpdateDelayMillis(round));
         }
         silent.clear(index);
+    }
+
+    private void applyAcknowledgements(RoundActor round, PledgeNumbers numbers, long timeMillis) {
+        boolean wasPending = isPending();
+        boolean mayEnableCall = mayReportEnableCall();
+        for (int position = 0; position < numbers.getNumbersCount(); position++) {
+            awaited.remove(numbers.getNumbers(position) - 1);
+            silent.clear(numbers.getNumbers(position) - 1);
+        }
+        if (wasPending && !isPending()) {
+            round.requestEvaluation(timeMillis);
+        } else if (mayEnableCall && !(mayReportEnableCall() && Acknowledgements.canAwaitReassessment(round))) {
+            round.requestEvaluation(timeMillis + WarningRules.getUpdateDelayMillis(round));
+        }
     }
 
     /**

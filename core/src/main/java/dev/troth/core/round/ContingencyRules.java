@@ -17,7 +17,6 @@ import dev.troth.core.probe.PeerProbes;
 import dev.troth.core.rules.AcknowledgementTimeout;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.validation.Limits;
-import dev.troth.proto.DispatchRow;
 import dev.troth.proto.PledgeNumbers;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
@@ -80,6 +79,7 @@ final class ContingencyRules {
                 && !round.getSettlement().isNoticeDue()) {
             event = RoundEvent.newBuilder().setStandbySearchEnded(StandbySearchEnded.getDefaultInstance());
         }
+        state.awaitsOwners = awaitsOwners;
         RoundEvent next = event != null ? event.build() : decideSettlementEvent();
         if (next != null && isSearchLimited) {
             next = next.toBuilder().setStandbySearchLimited(true).build();
@@ -92,7 +92,7 @@ final class ContingencyRules {
     /** Requires that there is no next event. */
     Wait beginWait(PeerProbes probes) {
         long untilMillis = startTimers();
-        if (readsFreshness() && decideCallOrStandDown() == null && awaitsOwners) {
+        if (readsFreshness() && isAwaitingOwners()) {
             long probeMillis = home.nowMillis() + DecidedEvaluation.PROBE_INTERVAL_MILLIS;
             untilMillis = untilMillis > home.nowMillis() ? Math.min(untilMillis, probeMillis) : probeMillis;
             if (getOverdueWaitEndMillis() > home.nowMillis()) {
@@ -129,6 +129,13 @@ final class ContingencyRules {
                 PledgeSets.unite(wait.awaitedPeers(), overdueOwners));
     }
 
+    /** In a round of an earlier version, the steps of the repeated search count toward the block's work. */
+    private boolean isAwaitingOwners() {
+        return round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS)
+                ? state.awaitsOwners
+                : decideCallOrStandDown() == null && awaitsOwners;
+    }
+
     /** An effect whose condition holds without a call is neither lost nor displaced, so it need not wait with the notice. */
     private @Nullable RoundEvent decideSettlementEvent() {
         var evaluation = new DecidedEvaluation(round, home);
@@ -147,20 +154,18 @@ final class ContingencyRules {
         }
         return state.getAwaited().isEmpty()
                 ? releaseMillis
-                : Math.min(
-                        releaseMillis,
-                        getTimeoutMillis(state.getAwaited().toRows().getFirst()));
+                : Math.min(releaseMillis, getTimeoutMillis(state.getAwaited().getOldest()));
     }
 
     private RoundEvent.@Nullable Builder decideTimeout() {
         if (state.getAwaited().isEmpty()) {
             return null;
         }
-        DispatchRow oldest = state.getAwaited().toRows().getFirst();
+        AwaitedReports.Dispatch oldest = state.getAwaited().getOldest();
         if (home.nowMillis() < getTimeoutMillis(oldest)) {
             return null;
         }
-        BitSet overdue = PledgeSets.fromNumbers(oldest.getNumbersList());
+        BitSet overdue = oldest.indexes();
         if (terms.getAcknowledgeWithinMillis() == 0 || !canCancelEffects()) {
             return RoundEvent.newBuilder().setAcknowledgementOverdue(toNumbers(overdue));
         }
@@ -189,7 +194,7 @@ final class ContingencyRules {
                 && (round.getSettlement().isNoticeDue() || mayWithholdEffect())
                 && canCancelEffects();
         boolean mayCall = !state.getCallable().isEmpty() && canCall();
-        if (!mayStandDown && (!mayCall || expectsEveryEffect())) {
+        if (!mayStandDown && (!mayCall || expectsEveryEffect() || exceedsMaximumWithAnyCall())) {
             return null;
         }
         Selection committed = round.captureSelection(round.getPledges()).get();
@@ -308,6 +313,26 @@ final class ContingencyRules {
                 && round.getSettlement().getDeferred().isEmpty()
                 && round.getDisplaced().isEmpty()
                 && round.selectCancelled().isEmpty();
+    }
+
+    /** Silent effects count toward {@code max_kw}, so this stays true whatever is acknowledged. It usually is after a call. */
+    private boolean exceedsMaximumWithAnyCall() {
+        if (terms.getMaxKw() == 0 || round.findDay() != null || !round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS)) {
+            return false;
+        }
+        var committed = new CommittedEffects(round);
+        BitSet live = PledgeSets.subtract(committed.getMembers(), round.selectCancelled());
+        long freeKw = terms.getMaxKw() - committed.getTotalKw(live);
+        // A call can displace an effect whose condition is false.
+        return state.getCallable().stream().allMatch(index -> getSmallestKw(index) > freeKw)
+                && committed.solve(live).equals(live);
+    }
+
+    private long getSmallestKw(int index) {
+        long minKw = round.getPledges().parseOffer(index).getTerms().getMinKw();
+        return minKw == 0 || Mutation.STANDBY_MINIMUM_IGNORED.isActive()
+                ? round.getPledges().getKw(index)
+                : minKw;
     }
 
     private boolean mayWithholdEffect() {
@@ -562,13 +587,11 @@ final class ContingencyRules {
                 : standDown.getAtMillis() - Limits.DELIVERY_MARGIN_MILLIS;
     }
 
-    private long getTimeoutMillis(DispatchRow dispatch) {
+    private long getTimeoutMillis(AwaitedReports.Dispatch dispatch) {
         long timeoutMillis = terms.getAcknowledgeWithinMillis() != 0
                 ? terms.getAcknowledgeWithinMillis() + Limits.DELIVERY_MARGIN_MILLIS
-                : getSilenceMillis(dispatch.getTimeMillis());
-        return dispatch.getTimeMillis()
-                + timeoutMillis
-                + Math.max(0, home.skippedMillis() - dispatch.getSkippedMillis());
+                : getSilenceMillis(dispatch.timeMillis());
+        return dispatch.timeMillis() + timeoutMillis + Math.max(0, home.skippedMillis() - dispatch.skippedMillis());
     }
 
     private static PledgeNumbers toNumbers(BitSet indexes) {

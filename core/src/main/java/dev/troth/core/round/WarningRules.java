@@ -1,7 +1,6 @@
 package dev.troth.core.round;
 
 import dev.troth.core.clearing.PledgeSets;
-import dev.troth.core.clearing.Selection;
 import dev.troth.core.rules.AcknowledgementTimeout;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
@@ -25,6 +24,15 @@ final class WarningRules {
     /** A notice that waits only for a round trip causes no warning while acknowledgements can be in flight. */
     private static final long NOTICE_WAIT_MILLIS = 1_000;
 
+    /** A home thus begins at most 250 reassessments a second, however many rounds get late acknowledgements. */
+    private static final long BACKLOG_MILLIS_PER_REASSESSMENT = 4;
+
+    /** The backlog delays a reassessment by at most this part of the time until the window starts. */
+    private static final long LEAD_DIVISOR = 8;
+
+    /** Or by this time, if it can lead to no call. */
+    private static final long MIN_BACKLOG_LIMIT_MILLIS = 1_000;
+
     private WarningRules() {}
 
     /** Returns when to call {@link #decideWarning} after a change at {@code nowMillis}. Requires an outcome. */
@@ -34,6 +42,16 @@ final class WarningRules {
             return timeoutMillis + 3_000;
         }
         return nowMillis <= timeoutMillis ? timeoutMillis : nowMillis + getUpdateDelayMillis(round);
+    }
+
+    /** Returns when to reassess {@code round} after an acknowledgement at {@code nowMillis}, behind {@code pendingCount} others. */
+    static long getReassessmentMillis(RoundActor round, boolean mayCall, int pendingCount, long nowMillis) {
+        long limitMillis = Math.max(
+                mayCall ? 0 : MIN_BACKLOG_LIMIT_MILLIS,
+                (round.getTerms().getWindow().getStartMillis() - nowMillis) / LEAD_DIVISOR);
+        long backlogMillis =
+                Mutation.REASSESSMENT_WITHOUT_BACKLOG.isActive() ? 0 : BACKLOG_MILLIS_PER_REASSESSMENT * pendingCount;
+        return nowMillis + getUpdateDelayMillis(round) + Math.min(backlogMillis, limitMillis);
     }
 
     static long getUpdateDelayMillis(RoundActor round) {
@@ -47,7 +65,7 @@ final class WarningRules {
             return null;
         }
         AcceptedPledges pledges = round.getPledges();
-        Selection selection = round.captureSelection(pledges).get();
+        var selection = new CommittedEffects(round);
         BitSet standbyOwners = findAwaitedStandbyOwners(round, blockRules);
         BitSet undeclined = PledgeSets.subtract(selection.getMembers(), round.selectCancelled());
         // A false condition cancels its effect only with the notice. Until then a call can restore it.
@@ -97,7 +115,7 @@ final class WarningRules {
     }
 
     /** A receiver of rules version 4 rejects an {@code assured_kw} above the {@code remaining_kw} of its last Notice. */
-    private static long computeAnnouncedAssuredKw(RoundActor round, Selection selection, BitSet assured) {
+    private static long computeAnnouncedAssuredKw(RoundActor round, CommittedEffects selection, BitSet assured) {
         Contingency contingency = Objects.requireNonNull(round.findContingency());
         return contingency.getAnnouncedKw() == Contingency.UNKNOWN_KW
                 ? selection.getTotalKw(selection.solve(PledgeSets.subtract(assured, contingency.getRetained())))

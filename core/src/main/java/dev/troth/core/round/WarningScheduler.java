@@ -10,19 +10,26 @@ import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTimerRow;
+import dev.troth.protocol.Mutation;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
-/** The timers of {@link WarningRules} and {@link OwnerMonitor}. A settled round leaves memory, and is read again if its timer fires. */
+/**
+ * The timers of {@link WarningRules} and {@link OwnerMonitor}. A settled round leaves memory, and is read again if its timer fires.
+ *
+ * <p>A late acknowledgement only reduces a risk. Unless it is the round's last, the round therefore waits for a
+ * <em>reassessment</em>, which is later the more rounds wait for one, and covers all acknowledgements until then.
+ */
 public final class WarningScheduler {
     private final EventLog log;
     private final ActorTable<RoundActor> rounds;
-    private final Consumer<RoundActor> evaluator;
+    private final ToLongFunction<RoundActor> evaluator;
     private final BiConsumer<RoundActor, RoundEvent> recorder;
     private final StoredTimers timers = new StoredTimers(Table.WARNING_TIMER);
+    private final StoredTimers reassessments = new StoredTimers(Table.REASSESSMENT_TIMER);
     private final OwnerMonitor owners;
     private final RoundPreloader preloader;
 
@@ -31,7 +38,7 @@ public final class WarningScheduler {
             EventLog log,
             PeerProbes probes,
             ActorTable<RoundActor> rounds,
-            Consumer<RoundActor> evaluator,
+            ToLongFunction<RoundActor> evaluator,
             BiConsumer<RoundActor, RoundEvent> recorder) {
         this.log = log;
         this.rounds = rounds;
@@ -40,6 +47,7 @@ public final class WarningScheduler {
         owners = new OwnerMonitor(store, probes, rounds, recorder);
         preloader = new RoundPreloader(rounds, owners);
         Table.WARNING_TIMER.scanRows(store, RoundTimerRow.parser(), timers::restoreTimer);
+        Table.REASSESSMENT_TIMER.scanRows(store, RoundTimerRow.parser(), reassessments::restoreTimer);
     }
 
     /** Requires that the round has applied {@code event}. */
@@ -47,6 +55,15 @@ public final class WarningScheduler {
         Assurance assurance = round.findAssurance();
         if (assurance == null || event.hasWarningSent()) {
             return;
+        }
+        if (event.hasEffectsAcknowledged()) {
+            if (Acknowledgements.canAwaitReassessment(round)) {
+                requestReassessment(round);
+                return;
+            }
+            if (!mayCall(round)) {
+                reassessments.removeTimer(round.getId());
+            }
         }
         if (event.hasDecided() && log.getRules().has(Feature.OWNER_MONITORING)) {
             owners.addRound(round, log.getRules().has(Feature.SHARED_MONITORING_ROWS));
@@ -77,14 +94,45 @@ public final class WarningScheduler {
             RoundActor round = Objects.requireNonNull(rounds.find(timer.roundId()));
             if (round.getSettlement().isNoticeDue()) {
                 // A notice that need not wait for standby cancels its pledges before the warning omits them.
-                evaluator.accept(round);
+                var _ = evaluator.applyAsLong(round);
             }
-            RoundEvent event = WarningRules.decideWarning(round, log.getRules(), log.getTimeMillis());
-            if (event != null) {
-                recorder.accept(round, event);
-            }
-            work += RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
+            work += updateWarning(round);
         }
+        while (work < workLimit && (timer = reassessments.pollDue(log.getTimeMillis())) != null) {
+            RoundActor round = Objects.requireNonNull(rounds.find(timer.roundId()));
+            if (round.hasPendingContingency() || round.getSettlement().isNoticeDue()) {
+                work += evaluator.applyAsLong(round) + estimateWork(round);
+            }
+            work += updateWarning(round);
+        }
+    }
+
+    /** Returns its work. */
+    private long updateWarning(RoundActor round) {
+        RoundEvent event = WarningRules.decideWarning(round, log.getRules(), log.getTimeMillis());
+        if (event != null) {
+            recorder.accept(round, event);
+        }
+        return estimateWork(round);
+    }
+
+    private static long estimateWork(RoundActor round) {
+        return RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
+    }
+
+    /** A timely acknowledgement needs none: the round has no silent effect, and still has the timer of its first warning. */
+    private void requestReassessment(RoundActor round) {
+        boolean mayCall = mayCall(round);
+        if ((mayCall || timers.findTimer(round.getId()) == null) && !Mutation.REASSESSMENT_OMITTED.isActive()) {
+            reassessments.addTimer(new StoredTimers.Timer(
+                    WarningRules.getReassessmentMillis(round, mayCall, reassessments.size(), log.getTimeMillis()),
+                    round.getId()));
+        }
+    }
+
+    private static boolean mayCall(RoundActor round) {
+        Contingency contingency = round.findContingency();
+        return contingency != null && contingency.mayReportEnableCall();
     }
 
     void endBlock() {
@@ -97,15 +145,18 @@ public final class WarningScheduler {
     }
 
     public long getNextTimerMillis(long lastBlockMillis) {
-        return Math.min(timers.getNextDueMillis(), owners.getNextTimerMillis(lastBlockMillis));
+        return Math.min(
+                Math.min(timers.getNextDueMillis(), reassessments.getNextDueMillis()),
+                owners.getNextTimerMillis(lastBlockMillis));
     }
 
     public long getChargedBytes() {
-        return timers.getChargedBytes() + owners.getChargedBytes();
+        return timers.getChargedBytes() + reassessments.getChargedBytes() + owners.getChargedBytes();
     }
 
     public void captureChanges(List<RowSource> sources) {
         timers.captureChanges(sources);
+        reassessments.captureChanges(sources);
         owners.captureChanges(sources);
     }
 }

@@ -272,6 +272,8 @@ public enum Feature {
     HASHED_APPLIED(6),
     /** The rounds with one window that a block finalizes share the row that monitors their owners. */
     SHARED_MONITORING_ROWS(6),
+    /** A round's owners report a block's acknowledgements in one message, which repeats no search. The round's version decides. */
+    BATCHED_ACKNOWLEDGEMENTS(6),
     /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */
     CLOSURES(6);
 

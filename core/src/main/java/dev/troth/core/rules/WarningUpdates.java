@@ -1,5 +1,6 @@
 package dev.troth.core.rules;
 
+import com.google.common.primitives.Ints;
 import dev.troth.proto.Warning;
 import java.util.BitSet;
 import java.util.List;
@@ -76,6 +77,6 @@ public final class WarningUpdates {
     }
 
     private static List<Integer> toList(BitSet numbers) {
-        return numbers.stream().boxed().toList();
+        return numbers.isEmpty() ? List.of() : Ints.asList(numbers.stream().toArray());
     }
 }

@@ -33,6 +33,12 @@ public final class WriteOnceIndex<V, R extends MessageLite> {
     private final Deque<Generation> captured = new ArrayDeque<>();
     private PackedEntries current = new PackedEntries(0);
 
+    // The last entry that a command found, because it looks its pledge up several times. Another block's prefetched
+    // row can omit other fields.
+    private Map<String, R> lastPrefetched = Map.of();
+    private String lastId = "";
+    private @Nullable V lastValue;
+
     /** @param encoder writes the fields of the row that {@code parser} reads */
     public WriteOnceIndex(
             Table table,
@@ -71,9 +77,15 @@ public final class WriteOnceIndex<V, R extends MessageLite> {
      * @param prefetched the result of a store lookup that included {@code id}, made when the store held at least the
      *     height last passed to {@link #evictStored}
      */
+    @SuppressWarnings("ReferenceEquality") // A block has one map.
     public @Nullable V find(String id, Map<String, R> prefetched) {
-        R row = findInMemory(id);
-        return decodeRow(row != null ? row : prefetched.get(id));
+        if (lastValue == null || prefetched != lastPrefetched || !id.equals(lastId)) {
+            R row = findInMemory(id);
+            lastValue = decodeRow(row != null ? row : prefetched.get(id));
+            lastId = id;
+            lastPrefetched = prefetched;
+        }
+        return lastValue;
     }
 
     public void prefetch(String id, Prefetcher prefetcher) {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
@@ -76,12 +78,20 @@ final class PackStore implements AutoCloseable {
     List<byte @Nullable []> findValues(List<byte[]> keys, long endPack) throws RocksDBException, IOException {
         long[] hashes = new long[keys.size()];
         Arrays.setAll(hashes, keyIndex -> hasher.hashKey(keys.get(keyIndex)));
-        List<IndexRun.Candidate> candidates = index.findCandidates(hashes);
+        List<IndexRun.Candidate> candidates = new ArrayList<>(index.findCandidates(hashes));
+        // A batch's pledges were mostly named together, and reading a pack costs many times searching it.
+        candidates.sort(Comparator.comparingLong(IndexRun.Candidate::packNumber));
+        long packNumber = -1;
+        byte[] pack = {};
         byte[] @Nullable [] values = new byte[keys.size()][];
         for (IndexRun.Candidate candidate : candidates) {
             int keyIndex = candidate.hashIndex();
             if (values[keyIndex] == null && candidate.packNumber() < endPack) {
-                values[keyIndex] = Packs.findValue(readPack(candidate.packNumber()), keys.get(keyIndex));
+                if (candidate.packNumber() != packNumber) {
+                    packNumber = candidate.packNumber();
+                    pack = readPack(packNumber);
+                }
+                values[keyIndex] = Packs.findValue(pack, keys.get(keyIndex));
             }
         }
         return Arrays.asList(values);

@@ -31,7 +31,7 @@ public enum BlockCause {
             case PROBE_ANSWER, GRANT_REPORTS -> PROBE_ANSWER_OR_GRANT_REPORT;
             case OFFER -> OFFER;
             case PLEDGE_ANSWER -> PLEDGE_ANSWER;
-            case APPLIED, EFFECT_REPORT -> APPLIED_OR_EFFECT_REPORT;
+            case APPLIED, EFFECT_REPORT, EFFECTS_ACKNOWLEDGED -> APPLIED_OR_EFFECT_REPORT;
             case ANNOUNCE -> ANNOUNCEMENT;
             case CONTROL -> STREAM_ACKNOWLEDGEMENT;
             default -> OTHER_MESSAGE;
