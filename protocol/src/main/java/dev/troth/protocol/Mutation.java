@@ -199,6 +199,8 @@ public enum Mutation {
     STALE_VOTE_COUNTED,
     /** A round searches for no call if each standby pledge exceeds {@code max_kw} at its full kW. */
     STANDBY_MINIMUM_IGNORED,
+    /** A checkpoint omits the changes to a page of pledge states that an earlier one has written. */
+    STATE_PAGE_WRITTEN_ONCE,
     /** An organization that has never answered its early request counts as fresh. */
     UNANSWERED_EARLY_REQUEST_COUNTED,
     /** The further work of a common deadline ignores the size of the batches. */

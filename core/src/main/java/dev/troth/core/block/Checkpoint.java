@@ -16,6 +16,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,15 +93,21 @@ public final class Checkpoint {
 
     /** Of several rows with one key, the last counts. */
     private List<EncodedRow> collectRows() {
-        List<EncodedRow> rows = new ArrayList<>();
-        sources.forEach(source -> source.encodeRows(rows::add));
-        rows.sort(EncodedRow.KEY_ORDER);
-        List<EncodedRow> distinct = new ArrayList<>(rows.size() + 2);
-        for (EncodedRow row : rows) {
-            if (!distinct.isEmpty() && Arrays.equals(distinct.getLast().key(), row.key())) {
-                distinct.removeLast();
+        // Actors change in long ascending runs, which the sort finds only if the rows of two tables do not alternate.
+        SortedMap<Integer, List<EncodedRow>> rowsByTable = new TreeMap<>();
+        Consumer<EncodedRow> output = row -> rowsByTable
+                .computeIfAbsent(Byte.toUnsignedInt(row.key()[0]), _ -> new ArrayList<>())
+                .add(row);
+        sources.forEach(source -> source.encodeRows(output));
+        List<EncodedRow> distinct = new ArrayList<>(sources.size());
+        for (List<EncodedRow> rows : rowsByTable.values()) {
+            rows.sort(EncodedRow.KEY_ORDER);
+            for (EncodedRow row : rows) {
+                if (!distinct.isEmpty() && Arrays.equals(distinct.getLast().key(), row.key())) {
+                    distinct.removeLast();
+                }
+                distinct.add(row);
             }
-            distinct.add(row);
         }
         return distinct;
     }

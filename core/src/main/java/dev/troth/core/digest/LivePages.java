@@ -2,6 +2,9 @@ package dev.troth.core.digest;
 
 import dev.troth.core.escrow.page.PledgePage;
 import dev.troth.core.round.AcceptedPledgeEncoding;
+import dev.troth.core.round.PledgeStatePages;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.ParticipationRow;
@@ -24,6 +27,11 @@ public final class LivePages {
             if (!row.getSettled()) {
                 int chunkCount = row.getPledgeCount() / AcceptedPledgeEncoding.CHUNK_CAPACITY;
                 addKeys(keys, Table.ACCEPTED_PLEDGE_CHUNK, row.getRoundId(), chunkCount);
+                if (Rules.decode(row.getRulesVersion()).has(Feature.PLEDGE_STATE_PAGES)) {
+                    for (int index = 1; index < PledgeStatePages.countPages(row.getPledgeCount()); index++) {
+                        keys.add(Table.PLEDGE_STATE_PAGE.getKey(row.getRoundId(), index));
+                    }
+                }
             }
         });
         return keys;

@@ -23,7 +23,12 @@ public final class StateParts {
 
     public static boolean isHistoryRow(byte[] key) {
         return switch (Table.findByKey(key)) {
-            case ENERGY_DAY, RETIRED_PARTICIPATION, PLEDGE_PAGE, ARCHIVED_ROUND, ACCEPTED_PLEDGE_CHUNK -> true;
+            case ENERGY_DAY,
+                    RETIRED_PARTICIPATION,
+                    PLEDGE_PAGE,
+                    ARCHIVED_ROUND,
+                    ACCEPTED_PLEDGE_CHUNK,
+                    PLEDGE_STATE_PAGE -> true;
             case RESOURCE_METER, METER -> true;
             case null, default -> false;
         };

@@ -8,6 +8,7 @@ import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Solver;
 import dev.troth.core.closing.ClosingPledges;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.state.StoredBytes;
@@ -31,12 +32,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pledges of one round, in order of acceptance. A pledge's index is its number minus 1.
  *
- * <p>A full chunk is written once, and again only if the state of one of its pledges changes. The last, partial chunk is
+ * <p>A full chunk is written once. Before rules version 6 it also has the states, and is written again if one changes. The last, partial chunk is
  * stored in the round's row, so most rounds have one row. A stored chunk is decoded on first use.
  */
 public final class AcceptedPledges implements ClosingPledges {
@@ -50,6 +52,9 @@ public final class AcceptedPledges implements ClosingPledges {
     private final String product;
     private final Audience audience;
     private final StateReader store;
+
+    /** Null if the chunks have the states. */
+    private @Nullable PledgeStatePages statePages;
 
     /** A chunk that was not read yet is null. */
     private @Nullable PledgeChunk[] fullChunks;
@@ -87,6 +92,9 @@ public final class AcceptedPledges implements ClosingPledges {
         this(row.getRoundId(), row.getTerms().getProduct().intern(), audience, store, row.getPledgeCount());
         storedPartialChunk = row.hasPartialChunk() ? row.getPartialChunk() : null;
         offerBytes = row.getOfferBytes();
+        if (Rules.decode(row.getRulesVersion()).has(Feature.PLEDGE_STATE_PAGES)) {
+            statePages = new PledgeStatePages(row, store);
+        }
         // A settled round has no charge, even while a due notice keeps it live.
         if (row.getSettled()) {
             releaseStoredBytes();
@@ -366,7 +374,9 @@ public final class AcceptedPledges implements ClosingPledges {
     }
 
     AcceptedPledgeState getState(int index) {
-        return getChunk(index).getState(index % CAPACITY);
+        return statePages != null
+                ? statePages.getState(Objects.checkIndex(index, size))
+                : getChunk(index).getState(index % CAPACITY);
     }
 
     void updateState(int index, Consumer<AcceptedPledgeState.Builder> update) {
@@ -377,6 +387,10 @@ public final class AcceptedPledges implements ClosingPledges {
 
     void setState(int index, AcceptedPledgeState state) {
         stateChangeCount++;
+        if (statePages != null) {
+            statePages.setState(Objects.checkIndex(index, size), state);
+            return;
+        }
         getChunk(index).setState(index % CAPACITY, state);
         if (index / CAPACITY < size / CAPACITY) {
             markChanged(index / CAPACITY);
@@ -390,6 +404,7 @@ public final class AcceptedPledges implements ClosingPledges {
             snapshot.fullChunks[chunkIndex] = getFullChunk(chunkIndex).createSnapshot();
         }
         snapshot.partialChunk = capturePartialChunk();
+        snapshot.statePages = statePages == null ? null : statePages.createSnapshot(size);
         snapshot.summary = summary == null ? null : new PledgeSummary(summary);
         return snapshot;
     }
@@ -413,6 +428,17 @@ public final class AcceptedPledges implements ClosingPledges {
 
     /** Captures one chunk for any thread. A chunk that is not in memory stays so, and the result holds no large offers of it. */
     PledgeRange.Chunk<PledgeChunk> captureChunk(int chunkIndex) {
+        PledgeRange.Chunk<PledgeChunk> offers = captureOffers(chunkIndex);
+        if (statePages == null) {
+            return offers;
+        }
+        var states = new AcceptedPledgeState[CAPACITY];
+        Arrays.setAll(
+                states, position -> Objects.requireNonNull(statePages).getState(chunkIndex * CAPACITY + position));
+        return new PledgeRange.Chunk<>(() -> offers.decoder().get().withStates(states), offers.byteCount());
+    }
+
+    private PledgeRange.Chunk<PledgeChunk> captureOffers(int chunkIndex) {
         PledgeChunk chunk = chunkIndex < size / CAPACITY ? fullChunks[chunkIndex] : getPartialChunk();
         if (chunk == null) {
             byte[] value = Table.ACCEPTED_PLEDGE_CHUNK.getValue(store, roundId, chunkIndex);
@@ -433,8 +459,20 @@ public final class AcceptedPledges implements ClosingPledges {
         return size % CAPACITY == 0 ? null : getPartialChunk().createSnapshot();
     }
 
-    /** Adds the rows of the full chunks that changed since the previous call. */
+    /** Captures the states that belong in the round's row. The result adds them to it, on any thread. */
+    UnaryOperator<RoundRow.Builder> captureFirstStates() {
+        if (statePages == null) {
+            return UnaryOperator.identity();
+        }
+        PledgeStatePage page = statePages.copyFirstPage();
+        return row -> row.setFirstStates(page.toRow());
+    }
+
+    /** Adds the rows of the full chunks and of the further pages of states that changed since the previous call. */
     void captureFullChunks(List<RowSource> sources) {
+        if (statePages != null) {
+            statePages.captureChanges(sources);
+        }
         BitSet changed = changedFullChunks;
         if (changed == null) {
             return;

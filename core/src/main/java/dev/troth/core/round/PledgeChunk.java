@@ -120,6 +120,13 @@ final class PledgeChunk {
         return snapshot;
     }
 
+    /** Returns a read-only copy that has {@code pledgeStates}, of length {@link #CAPACITY}. */
+    PledgeChunk withStates(AcceptedPledgeState[] pledgeStates) {
+        PledgeChunk snapshot = createSnapshot();
+        snapshot.states = pledgeStates;
+        return snapshot;
+    }
+
     int size() {
         return size;
     }

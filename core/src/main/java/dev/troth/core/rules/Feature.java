@@ -274,6 +274,8 @@ public enum Feature {
     SHARED_MONITORING_ROWS(6),
     /** A round's owners report a block's acknowledgements in one message, which repeats no search. The round's version decides. */
     BATCHED_ACKNOWLEDGEMENTS(6),
+    /** A home stores the states of a round's pledges apart from their offers. The round's version decides. */
+    PLEDGE_STATE_PAGES(6),
     /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */
     CLOSURES(6);
 

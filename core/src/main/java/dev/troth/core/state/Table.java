@@ -52,6 +52,7 @@ public enum Table {
     VALIDITY_TIMER(0x1E),
     UNFORWARDED_OUTCOME(0x23),
     REASSESSMENT_TIMER(0x24),
+    PLEDGE_STATE_PAGE(0x25),
     REGISTRY(0x29),
     REGISTRY_CHANGE(0x2B),
     /** The id is empty for this organization's own requests, and an owner's id for the registrar's queue. */

@@ -165,8 +165,7 @@ public abstract class PledgePages {
             return UnaryOperator.identity();
         }
         PledgePage page = lastPage.capture();
-        // The checkpoint retains `row`, which must not refer to released bytes.
-        return row -> (page.isReleased() ? row.clone() : row).setLastPage(page.toRow());
+        return row -> row.setLastPage(page.toRow());
     }
 
     /** Adds the rows of the full pages that changed since the previous call. */

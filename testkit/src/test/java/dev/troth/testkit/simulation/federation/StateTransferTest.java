@@ -809,8 +809,10 @@ class StateTransferTest extends ArchiveDamageScenario {
                                 .mapToObj(index -> Table.ACCEPTED_PLEDGE_CHUNK.getKey(roundId, index)))
                 .map(ByteString::copyFrom)
                 .toList();
+        ByteString statesKey = ByteString.copyFrom(Table.PLEDGE_STATE_PAGE.getKey(roundId, 1));
         assertThat(lookups)
-                .filteredOn(keys -> keys.stream().anyMatch(pageKeys::contains))
+                .filteredOn(keys -> keys.contains(statesKey) || keys.stream().anyMatch(pageKeys::contains))
+                .map(keys -> keys.stream().filter(key -> !key.equals(statesKey)).toList())
                 .containsOnly(pageKeys);
         assertCopyCompletesWithoutRestart();
     }
