@@ -92,7 +92,9 @@ final class ContingencyRules {
     /** Requires that there is no next event. */
     Wait beginWait(PeerProbes probes) {
         long untilMillis = startTimers();
-        if (readsFreshness() && isAwaitingOwners()) {
+        // No answer to a probe can then lead to a call, and each loss requests an evaluation.
+        boolean ignoresOwners = round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS) && expectsEveryEffect();
+        if (!ignoresOwners && readsFreshness() && isAwaitingOwners()) {
             long probeMillis = home.nowMillis() + DecidedEvaluation.PROBE_INTERVAL_MILLIS;
             untilMillis = untilMillis > home.nowMillis() ? Math.min(untilMillis, probeMillis) : probeMillis;
             if (getOverdueWaitEndMillis() > home.nowMillis()) {
@@ -119,7 +121,7 @@ final class ContingencyRules {
             return new Wait(untilMillis, awaitedOwners);
         }
         Wait wait = new DecidedEvaluation(round, home).beginWait(probes);
-        BitSet overdueOwners = findOverdueOwners();
+        BitSet overdueOwners = ignoresOwners ? new BitSet(0) : findOverdueOwners();
         if (usesSearch && !overdueOwners.isEmpty() && home.nowMillis() < getPartialCallMillis()) {
             untilMillis = Math.min(untilMillis, getPartialCallMillis());
         }
@@ -317,7 +319,9 @@ final class ContingencyRules {
 
     /** Silent effects count toward {@code max_kw}, so this stays true whatever is acknowledged. It usually is after a call. */
     private boolean exceedsMaximumWithAnyCall() {
-        if (terms.getMaxKw() == 0 || round.findDay() != null || !round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS)) {
+        if (terms.getMaxKw() == 0
+                || round.findDay() != null
+                || !round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS)) {
             return false;
         }
         var committed = new CommittedEffects(round);
