@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,6 +40,8 @@ final class DeferredHolds {
     /** A search that visits more undecided pledges ends all holds of the resource, so that it is not repeated. */
     private static final int MAX_FUTILE_VISIT_COUNT = 256;
 
+    private static final int PREFETCHED_COUNT = 32;
+
     static final Window ALL_TIME = Windows.create(0, Long.MAX_VALUE);
     private static final Comparator<Participation> QUEUE_ORDER =
             Comparator.comparingLong(Participation::getOutcomeHeight).thenComparing(Participation::getId);
@@ -50,6 +53,9 @@ final class DeferredHolds {
     private final Deque<Participation> queue = new ArrayDeque<>();
     /** The rounds of the heights up to this one are in {@link #QUEUE_ORDER}, which a restart reproduces. */
     private long sortedHeight;
+
+    /** Of the outcome that is being applied. */
+    private List<OwnPledge> urgent = new ArrayList<>();
 
     // Of the executing block.
     private long inputCount;
@@ -117,29 +123,30 @@ final class DeferredHolds {
                         || claim.streamPledges().anyMatch(OwnPledge::wasAccepted));
     }
 
+    /** Takes a pledge whose hold an outcome has just deferred. {@link #addRound} must follow the round's last. */
+    void addPledge(OwnPledge pledge) {
+        ResourceActor resource = resources.getOwner(pledge);
+        resource.deferredHoldCount += pledge.isLive() ? 1 : 0;
+        // A declined pledge can turn granted kW into a commitment.
+        if (pledge.isDeclined()
+                || (resource.awaitsCapacity(pledge.getWindow()) && !Mutation.HOLD_DEFERRED_FOR_WAITER.isActive())) {
+            urgent.add(pledge);
+        }
+    }
+
     /**
-     * Takes a round whose pledges have {@code outcome}, and ends the holds that cannot wait.
+     * Ends the round's holds that cannot wait, and queues the others.
      *
      * @param recordedChanges the changes of its grants that were not deferred
      */
-    void addRound(Participation round, DeferredOutcome outcome, List<GrantChange> recordedChanges) {
+    void addRound(Participation round, List<GrantChange> recordedChanges) {
         queue.addLast(round);
-        List<OwnPledge> urgent = List.of();
-        for (OwnPledge pledge : outcome.pledges()) {
-            ResourceActor resource = resources.getOwner(pledge);
-            resource.deferredHoldCount += pledge.isLive() ? 1 : 0;
-            // A declined pledge can turn granted kW into a commitment.
-            if (pledge.isDeclined()
-                    || (resource.awaitsCapacity(round.getWindow()) && !Mutation.HOLD_DEFERRED_FOR_WAITER.isActive())) {
-                urgent = urgent.isEmpty() ? new ArrayList<>() : urgent;
-                urgent.add(pledge);
-            }
-        }
         for (GrantChange change : recordedChanges) {
             endClaim(round, change.resource());
         }
-        for (OwnPledge pledge : urgent) {
-            endHold(round, pledge);
+        if (!urgent.isEmpty()) {
+            urgent.forEach(pledge -> endHold(round, pledge));
+            urgent = new ArrayList<>();
         }
     }
 
@@ -221,13 +228,19 @@ final class DeferredHolds {
     }
 
     /** Ends the holds that are due, oldest first, as far as {@code timerWork} and the block's inputs allow. */
-    void endDueHolds(long nowMillis, long timerWork) {
+    void endDueHolds(long nowMillis, long timerWork, EscrowPrefetcher prefetcher) {
         long remainingCount = Math.ceilDiv(timerWork, WORK_PER_HOLD) + inputCount;
+        int prefetchedCount = 0;
         while (remainingCount > 0 && getNextDueMillis() <= nowMillis) {
             sortFirstHeight();
             Participation round = queue.getFirst();
             RoundPledges pledges = round.getPledges();
             while (remainingCount > 0 && pledges.hasDeferredHolds()) {
+                if (--prefetchedCount <= 0) {
+                    List<OwnPledge> next = listNextPledges();
+                    prefetcher.prefetchHoldEnds(next);
+                    prefetchedCount = next.size();
+                }
                 int previousCount = pledges.getDeferredHoldCount();
                 endHold(round, pledges.getPledge(pledges.nextHoldIndex++));
                 remainingCount -= previousCount - pledges.getDeferredHoldCount();
@@ -283,6 +296,24 @@ final class DeferredHolds {
             round.getPledges().removeDeferredHold();
             recorder.recordHoldEnd(round, resource, pledge);
         }
+    }
+
+    /** Returns the pledges that {@link #endDueHolds} will probably visit next. */
+    private List<OwnPledge> listNextPledges() {
+        List<OwnPledge> next = new ArrayList<>(PREFETCHED_COUNT);
+        Iterator<Participation> rounds = queue.iterator();
+        for (int roundCount = 0; roundCount < PREFETCHED_COUNT && rounds.hasNext(); roundCount++) {
+            RoundPledges pledges = rounds.next().getPledges();
+            for (int index = pledges.nextHoldIndex;
+                    pledges.hasDeferredHolds() && index < pledges.getOfferedCount();
+                    index++) {
+                if (next.size() == PREFETCHED_COUNT) {
+                    return next;
+                }
+                next.add(pledges.getPledge(index));
+            }
+        }
+        return next;
     }
 
     private void sortFirstHeight() {

@@ -122,6 +122,19 @@ public final class EscrowPrefetcher {
         }
     }
 
+    /** Prefetches what ending the deferred holds of {@code pledges} reads. */
+    void prefetchHoldEnds(List<OwnPledge> pledges) {
+        for (OwnPledge pledge : pledges) {
+            pledge.page.prefetchPledge(pledge.slot, prefetcher);
+        }
+        for (OwnPledge pledge : pledges) {
+            resources.getOwner(pledge).prefetchHoldings(prefetcher);
+        }
+        for (OwnPledge pledge : pledges) {
+            resources.getOwner(pledge).prefetchWindow(pledge.getWindow(), prefetcher);
+        }
+    }
+
     private void prefetchTermsHashes(List<@Nullable Participation> rounds) {
         for (Participation round : rounds) {
             if (round != null) {

@@ -216,20 +216,23 @@ final class EscrowRecorder {
 
     /** Applies the round's last event to its pledges. Takes the result of {@link #recordUrgentChanges}. */
     void recordDeferredOutcome(Participation round, DeferredOutcome outcome, List<GrantChange> urgentChanges) {
-        round.getPledges().applyDeferredOutcome(outcome);
         boolean hasCommitment = false;
         for (int position = 0; position < outcome.pledges().size(); position++) {
             OwnPledge pledge = outcome.pledges().get(position);
-            long committedKw = outcome.resolutions().get(position).committedKw();
-            hasCommitment |= committedKw > 0;
-            if (pledge.isEffectIssued()) {
-                addEffect(round, pledge, committedKw, outcome.late());
+            PledgeEvent.Resolved resolution = outcome.resolutions().get(position);
+            boolean isIssued = outcome.issuedIndexes().get(pledge.getIndex());
+            pledge.applyDeferredOutcome(resolution, isIssued, outcome.late());
+            round.getPledges().addDeferredHold(pledge);
+            hasCommitment |= resolution.committedKw() > 0;
+            if (isIssued) {
+                addEffect(round, pledge, resolution.committedKw(), outcome.late());
             }
+            holds.addPledge(pledge);
         }
         if (hasCommitment) {
             participations.getDeliveryEnd().addWindow(round.getWindow());
         }
-        holds.addRound(round, outcome, urgentChanges);
+        holds.addRound(round, urgentChanges);
     }
 
     /** Records declines of committed pledges that no command caused. */

@@ -128,17 +128,10 @@ final class RoundPledges extends PledgePages {
         }
     }
 
-    /** Applies the pledges' part of an {@code outcome_applied} event. No resource changes. */
-    void applyDeferredOutcome(DeferredOutcome outcome) {
-        for (int position = 0; position < outcome.pledges().size(); position++) {
-            OwnPledge pledge = outcome.pledges().get(position);
-            pledge.applyDeferredOutcome(
-                    outcome.resolutions().get(position),
-                    outcome.issuedIndexes().get(pledge.getIndex()),
-                    outcome.late());
-            unfinishedCount -= pledge.isFinished() ? 1 : 0;
-        }
-        deferredHoldCount = outcome.pledges().size();
+    /** Accounts for {@link OwnPledge#applyDeferredOutcome}. */
+    void addDeferredHold(OwnPledge pledge) {
+        unfinishedCount -= pledge.isFinished() ? 1 : 0;
+        deferredHoldCount++;
     }
 
     void removeDeferredHold() {

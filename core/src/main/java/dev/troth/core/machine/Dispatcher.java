@@ -55,6 +55,9 @@ final class Dispatcher {
     private final ClosureReader localClosures;
     private final boolean usesPlainOutcomes;
 
+    /** Of the local outcomes that are not delivered yet. */
+    private int prefetchedOutcomeCount;
+
     /** Only a mutation point reads it. */
     private boolean hasRejectedOutcome;
 
@@ -196,6 +199,8 @@ final class Dispatcher {
             PreparedInput.Message message = new PreparedInput.Message(inbound, null).pairWithEntry(localClosures);
             if (message != null) {
                 deliverMessage(message);
+            } else if (--prefetchedOutcomeCount <= 0) {
+                prefetchedOutcomeCount = prefetcher.prefetchLocalOutcomes(actors.streams.getLocalMessages());
             }
             delivered = true;
         }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * loops, because the processor overlaps more iterations of a shorter one.
  */
 final class InputPrefetcher {
+    /** An entry and a summary for each of about 32 rounds. */
+    private static final int MAX_LOCAL_VISIT_COUNT = 64;
+
     private final Actors actors;
     private final Prefetcher prefetcher = new Prefetcher();
 
@@ -71,6 +74,28 @@ final class InputPrefetcher {
             escrow.prefetchOutcomes(
                     actors.participations.getTable().prefetchActors(outcomeIds.toArray(String[]::new), prefetcher));
         }
+    }
+
+    /** Prefetches the rounds of the first few closure entries in {@code messages}, and returns their number. */
+    int prefetchLocalOutcomes(Iterable<Inbound> messages) {
+        List<String> roundIds = new ArrayList<>(0);
+        int visitCount = 0;
+        for (Inbound inbound : messages) {
+            if (++visitCount > MAX_LOCAL_VISIT_COUNT) {
+                break;
+            }
+            if (inbound instanceof InboundMessage parsed && parsed.message().hasClosureEntry()) {
+                roundIds.add(parsed.roundId());
+            }
+        }
+        if (!roundIds.isEmpty()) {
+            actors.escrow
+                    .getPrefetcher()
+                    .prefetchOutcomes(actors.participations
+                            .getTable()
+                            .prefetchActors(roundIds.toArray(String[]::new), prefetcher));
+        }
+        return roundIds.size();
     }
 
     void prefetchCommands(List<PreparedInput.CheckedCommand> group) {

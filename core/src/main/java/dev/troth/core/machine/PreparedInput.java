@@ -72,6 +72,8 @@ public final class PreparedInput {
     /** Those of the rounds to be opened or announced that are stored as retired. */
     final Set<String> retiredRoundIds;
 
+    private final long offerAndCommandCount;
+
     PreparedInput(
             long height,
             Block block,
@@ -89,10 +91,15 @@ public final class PreparedInput {
         this.batches = batches;
         this.storedNames = storedNames;
         this.retiredRoundIds = retiredRoundIds;
+        offerAndCommandCount = countOffersAndCommands(deliveries, batches);
     }
 
     /** Returns the number of offers and commands, which bounds the pledges and rounds that the block adds. */
     long countOffersAndCommands() {
+        return offerAndCommandCount;
+    }
+
+    private static long countOffersAndCommands(List<Messages> deliveries, List<Commands> batches) {
         long count = 0;
         for (Messages delivery : deliveries) {
             for (Message message : delivery.messages()) {

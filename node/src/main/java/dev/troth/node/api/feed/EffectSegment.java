@@ -6,31 +6,16 @@ import dev.troth.core.view.IssuedWarning;
 import dev.troth.proto.EffectNotice;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** The entries of one checkpoint interval, in memory, with their index by resource. The feed's lock
  * guards a growing segment; a closed one is thread-safe. */
 final class EffectSegment {
-    /** A growable list of ascending offsets into the segment. */
-    private static final class Offsets {
-        private int[] values = new int[4];
-        private int size;
-
-        void add(int offset) {
-            if (size == values.length) {
-                values = Arrays.copyOf(values, 2 * size);
-            }
-            values[size++] = offset;
-        }
-    }
-
     private final long firstSequence;
     private final List<EffectChunk> fullChunks = new ArrayList<>();
     private final EffectChunk.Writer lastChunk = new EffectChunk.Writer();
-    private final Map<String, Offsets> offsetsByResource = new LinkedHashMap<>();
+    private final ResourceIndex index = new ResourceIndex();
 
     /**
      * Of the last entries. Indexing each as it arrives misses the cache several times on the publish thread, so it
@@ -89,20 +74,18 @@ final class EffectSegment {
 
     /** Returns the chunk that holds the entry {@code sequence}. */
     EffectChunk getChunk(long sequence) {
-        int index = Math.toIntExact((sequence - firstSequence) / EffectChunk.MAX_ENTRY_COUNT);
-        return index < fullChunks.size() ? fullChunks.get(index) : lastChunk.toChunk(getEndSequence() - 1);
+        int chunkIndex = Math.toIntExact((sequence - firstSequence) / EffectChunk.MAX_ENTRY_COUNT);
+        return chunkIndex < fullChunks.size() ? fullChunks.get(chunkIndex) : lastChunk.toChunk(getEndSequence() - 1);
     }
 
     /** Offers the resource's sequence numbers from {@code start} on, until {@code selection} declines one. */
     void select(String resourceId, long start, SequenceSelection selection) {
-        Offsets offsets = updateIndex().get(resourceId);
-        if (offsets == null || start >= getEndSequence()) {
-            return;
-        }
-        int found = Arrays.binarySearch(offsets.values, 0, offsets.size, (int) Math.max(0, start - firstSequence));
-        int index = found < 0 ? -found - 1 : found;
-        while (index < offsets.size && selection.offer(firstSequence + offsets.values[index])) {
-            index++;
+        if (start < getEndSequence()) {
+            updateIndex()
+                    .visitOffsets(
+                            resourceId,
+                            (int) Math.max(0, start - firstSequence),
+                            offset -> selection.offer(firstSequence + offset));
         }
     }
 
@@ -114,19 +97,16 @@ final class EffectSegment {
             output.accept(EffectRows.encodeCount(getEndSequence()));
         }
         updateIndex()
-                .forEach((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
+                .visitResources((resourceId, offsets) -> output.accept(EffectRows.encodeIndex(
                         resourceId,
-                        Arrays.stream(offsets.values, 0, offsets.size)
+                        Arrays.stream(offsets)
                                 .mapToLong(offset -> firstSequence + offset)
                                 .toArray())));
     }
 
-    private synchronized Map<String, Offsets> updateIndex() {
-        int offset = entryCount - unindexedResourceIds.size();
-        for (String resourceId : unindexedResourceIds) {
-            offsetsByResource.computeIfAbsent(resourceId, _ -> new Offsets()).add(offset++);
-        }
+    private synchronized ResourceIndex updateIndex() {
+        index.addEntries(unindexedResourceIds, entryCount - unindexedResourceIds.size());
         unindexedResourceIds.clear();
-        return offsetsByResource;
+        return index;
     }
 }
