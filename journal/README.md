@@ -199,6 +199,7 @@ Read these first, in this order:
 - [closing-oracles](closing-oracles.md): oracles for the safety and liveness of closing under rules version 4, and what they found.
 - [history-checker](history-checker.md): an independent checker judges each benchmark and simulation from the certified logs.
 - [helm-chart](helm-chart.md): one StatefulSet for each replica, so that no pod has another's key, and what has run without a container engine.
+- [single-sign-on](single-sign-on.md): a login registers an ordinary token on behalf of a named admin token, so it needs no rule.
 - [webhook-relay](webhook-relay.md): one signed message for each page of the effect feed, repeated until it is accepted.
 - [load-generator](load-generator.md): the workload is generated before the run and sent in an open loop, identically for Troth and PostgreSQL.
 - [model-checking](model-checking.md): a Spin model of the closing protocol that follows the Java method by method.

@@ -36,7 +36,7 @@ class HelmChartTest {
               local name=$1; mkdir "$name"; shift
               for ((; $# > 0; )); do find "$2" -maxdepth 1 -type f -exec cp {} "$name" ';'; shift 2; done
             }
-            helm() { '%s' template "${@:2}" --set port=%d > chart.yaml; }
+            helm() { "$helm" template "${@:2}" --set port=$port > chart.yaml; }
             """;
 
     @TempDir
@@ -88,7 +88,7 @@ class HelmChartTest {
                 + "\ntroth organization init south --output south --replicas 127.0.0.6:%d,127.0.0.7:%1$d,127.0.0.8:%1$d"
                         .formatted(port)
                 + "\ntroth federation assemble federation.json --id test north/organization.json south/organization.json\n"
-                + STAND_INS.formatted(HELM, port)
+                + "helm='%s' port=%d\n".formatted(HELM, port) + STAND_INS
                 + ManualRunner.readBlocks("docs/deployment.md", "kubernetes")
                         .getFirst()
                         .replace(

@@ -42,7 +42,11 @@ public final class ManualRunner implements AutoCloseable {
 
     /** Returns the contents of the page's code blocks that open with {@code ```sh LABEL}. */
     public static List<String> readBlocks(String page, String label) throws IOException {
-        List<String> blocks = Pattern.compile("```sh " + label + "\n(.*?)```", Pattern.DOTALL)
+        return readBlocks(page, "sh", label);
+    }
+
+    public static List<String> readBlocks(String page, String language, String label) throws IOException {
+        List<String> blocks = Pattern.compile("```" + language + " " + label + "\n(.*?)```", Pattern.DOTALL)
                 .matcher(Files.readString(REPOSITORY.resolve(page)))
                 .results()
                 .map(match -> match.group(1))

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.troth.core.block.ChainState;
 import dev.troth.node.api.ClearingMetrics;
 import dev.troth.node.api.TrothService;
+import dev.troth.node.api.login.SingleSignOn;
 import dev.troth.node.api.server.ApiServer;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.DeploymentException;
@@ -86,6 +87,7 @@ public final class Node {
         NodeConfig config = files.getConfig();
         var tls = new TlsReloader(files);
         TlsIdentity identity = tls.getIdentity();
+        String clientSecret = files.readClientSecret();
         ReplicaConfig replicaConfig = new ReplicaConfig(
                         files.getFederation(),
                         config.getOrganizationId(),
@@ -131,6 +133,7 @@ public final class Node {
                 new CertificateMetrics(tls::getIdentity, tls::getTrusted, config.getOrganizationId()),
                 new DiskMetrics(files.getDataDirectory()),
                 new HistoryStoreMetrics(environment.getOffloadSettings(), loaded.replica()::getOffloadedSegmentCount));
+        var login = new SingleSignOn(config.getSingleSignOn(), clientSecret, loaded.service()::createTokenAs);
         serveApiWhileMember(
                 environment,
                 loaded,
@@ -138,6 +141,7 @@ public final class Node {
                 tls,
                 current -> ApiServer.start(
                         loaded.service(),
+                        login,
                         loaded.replica().getStageTimer(),
                         meters,
                         current,

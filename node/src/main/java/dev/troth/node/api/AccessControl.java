@@ -282,7 +282,7 @@ final class AccessControl {
         return toCaller(token);
     }
 
-    private Caller toCaller(Token token) {
+    Caller toCaller(Token token) {
         throwIfRefused(checkToken(token));
         return Caller.newBuilder()
                 .setTokenName(token.getName())

@@ -26,6 +26,7 @@ import dev.troth.proto.ReplicaStatus;
 import dev.troth.proto.RetireOrganizationRequest;
 import dev.troth.proto.Retirement;
 import dev.troth.proto.RevokeTokenRequest;
+import dev.troth.proto.Role;
 import dev.troth.proto.Token;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
@@ -78,6 +79,18 @@ final class Administration {
                         () -> submitRegistration(caller, TokenRegistrations.createCommand(request, secret)))
                 .thenApply(result -> ((CommandResult.OfToken) result)
                         .token().toBuilder().setSecret(secret).build());
+    }
+
+    CompletableFuture<Token> createTokenAs(String adminTokenName, CreateTokenRequest request) {
+        return replica.read(false, _ -> true).thenCompose(_ -> {
+            Token admin = tokens.findByName(adminTokenName);
+            if (admin == null || admin.getRevoked() || admin.getRole() != Role.ROLE_ADMIN) {
+                throw ApiErrors.createException(
+                        ErrorCode.ERROR_CODE_INVALID_STATE,
+                        "single_sign_on.admin_token_name=" + adminTokenName + " names no valid admin token");
+            }
+            return createToken(access.toCaller(admin), request);
+        });
     }
 
     /** Earlier rules would ignore {@code expires_at}, and register a token that never expires. */

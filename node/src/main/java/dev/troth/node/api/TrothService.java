@@ -522,6 +522,11 @@ public final class TrothService {
         return administration.createToken(caller, request);
     }
 
+    /** For a login, whose caller has no token yet. */
+    public CompletableFuture<Token> createTokenAs(String adminTokenName, CreateTokenRequest request) {
+        return administration.createTokenAs(adminTokenName, request);
+    }
+
     public CompletableFuture<ListTokensResponse> listTokens(Caller caller, ListTokensRequest request) {
         return administration.listTokens(caller, request);
     }

@@ -67,6 +67,9 @@ public final class ReplicaFiles {
         requireField("replica_id", config.getReplicaId());
         validateAdminToken();
         config.getPeerContactsList().forEach(this::validateContact);
+        if (config.hasSingleSignOn()) {
+            SingleSignOnSettings.validateConfig(configFile, config.getSingleSignOn());
+        }
         this.federationFile = resolvePath("federation_file", config.getFederationFile());
         this.federation = Json.readFile(federationFile, Federation.newBuilder()).build();
         Rules.decode(federation.getRulesVersion(), federationFile.toString());
@@ -221,6 +224,14 @@ public final class ReplicaFiles {
         Registry.Builder stored = Registry.newBuilder().setFederationId(federation.getId());
         recordsById.forEach((id, record) -> stored.addMembersBuilder().setId(id).setRecord(record));
         ConfigFiles.writePublic(getDataDirectory().resolve(RECORDS_FILE), stored);
+    }
+
+    /** Returns an empty secret if none is configured. */
+    public String readClientSecret() {
+        String file = config.getSingleSignOn().getClientSecretFile();
+        return file.isEmpty()
+                ? ""
+                : ConfigFiles.read(configFile.resolveSibling(file)).strip();
     }
 
     public List<SigningKey> readSigningKeys() {

@@ -23,7 +23,7 @@ export async function sendRequest(token, path, options = {}) {
   try {
     response = await fetch(path, {
       method,
-      headers: { authorization: `Bearer ${token}`, 'content-type': 'application/json' },
+      headers: { ...(token && { authorization: `Bearer ${token}` }), 'content-type': 'application/json' },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(timeoutMillis),
     });

@@ -6,6 +6,7 @@ import { renderNavigation } from './navigation.js';
 import { createPage } from './routes.js';
 import { Session } from './session.js';
 import { SignInPage } from './sign-in-page.js';
+import { completeLogin, isProviderRedirect } from './single-sign-on.js';
 import { getDisplayTimeZone, listTimeZones, setDisplayTimeZone } from './time.js';
 import { renderLoaded } from './widgets.js';
 
@@ -107,7 +108,10 @@ addEventListener('visibilitychange', () => document.hidden || session?.pollers.f
 setInterval(requestRender, CLOCK_TICK_MILLIS);
 
 const storedToken = sessionStorage.getItem(TOKEN_KEY);
-if (storedToken) {
+if (isProviderRedirect()) {
+  setPage({ title: 'Sign in', render: () => html.p('Signing in…') });
+  completeLogin().then(signIn, (error) => signOut(error.message));
+} else if (storedToken) {
   signIn(storedToken);
 } else {
   signOut();

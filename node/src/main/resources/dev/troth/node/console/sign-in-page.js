@@ -1,4 +1,5 @@
 import { html } from './dom.js';
+import { readLoginOptions, redirectToProvider } from './single-sign-on.js';
 import { renderNotice } from './widgets.js';
 
 const { button, form, h1, input, label, p } = html;
@@ -7,10 +8,16 @@ export class SignInPage {
   title = 'Sign in';
   #signIn;
   #errorMessage;
+  #loginOptions;
+  #providerError;
 
   constructor(signIn, errorMessage) {
     this.#signIn = signIn;
     this.#errorMessage = errorMessage;
+    readLoginOptions().then(
+      (options) => (this.#loginOptions = options),
+      (error) => (this.#providerError = error.code === 'UNAVAILABLE' && error.message),
+    );
   }
 
   render() {
@@ -25,6 +32,9 @@ export class SignInPage {
         'An admin of this organization creates tokens. This tab keeps yours until you sign out or close it.',
       ),
       button({ class: 'primary' }, 'Sign in'),
+      this.#loginOptions &&
+        button({ type: 'button', onclick: () => redirectToProvider(this.#loginOptions) }, 'Use single sign-on'),
+      this.#providerError && renderNotice('warning', 'Single sign-on is unavailable:', this.#providerError),
     );
   }
 

@@ -2,6 +2,7 @@ package dev.troth.node.api.server;
 
 import dev.troth.node.api.ApiMemory;
 import dev.troth.node.api.TrothService;
+import dev.troth.node.api.login.SingleSignOn;
 import dev.troth.node.replica.StageTimer;
 import dev.troth.node.tls.HostAddresses;
 import dev.troth.node.tls.SocketLimiter;
@@ -66,6 +67,7 @@ public final class ApiServer implements AutoCloseable {
     /** Returns once the port is bound. */
     public static ApiServer start(
             TrothService service,
+            SingleSignOn login,
             StageTimer stageTimer,
             List<MeterBinder> meterBinders,
             TlsIdentity identity,
@@ -101,7 +103,7 @@ public final class ApiServer implements AutoCloseable {
                         .connectionHandler(connection ->
                                 configureConnection(connection, service.getMemory(), limiter, busyConnections))
                         .invalidRequestHandler(HttpRoutes::rejectInvalidRequest)
-                        .requestHandler(createHandler(vertx, service, metrics))
+                        .requestHandler(createHandler(vertx, service, login, metrics))
                         .listen(address.getPort(), address.getAddress().getHostAddress())
                         .onSuccess(servers::add))
                 .toList());
@@ -146,9 +148,9 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static Handler<HttpServerRequest> createHandler(
-            Vertx vertx, TrothService service, PrometheusMetrics metrics) {
+            Vertx vertx, TrothService service, SingleSignOn login, PrometheusMetrics metrics) {
         Handler<HttpServerRequest> grpc = GrpcRoutes.createHandler(vertx, service, metrics);
-        Router http = HttpRoutes.createRouter(vertx, service, metrics);
+        Router http = HttpRoutes.createRouter(vertx, service, login, metrics);
         return request -> {
             if (!StreamLimit.admitRequest(request)) {
                 return;

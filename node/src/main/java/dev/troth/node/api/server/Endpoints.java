@@ -5,6 +5,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
+import com.google.protobuf.Descriptors.ServiceDescriptor;
 import com.google.protobuf.Message;
 import dev.troth.node.api.TrothService;
 import dev.troth.proto.CancelRoundRequest;
@@ -33,6 +34,7 @@ import dev.troth.proto.ListResourcesRequest;
 import dev.troth.proto.ListRoundUpdatesRequest;
 import dev.troth.proto.ListRoundsRequest;
 import dev.troth.proto.ListTokensRequest;
+import dev.troth.proto.LoginProto;
 import dev.troth.proto.MembershipProto;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.Organization;
@@ -281,11 +283,17 @@ final class Endpoints {
 
     static final Route EXPORT_ROUND = new Route("ExportRound", GET, "/v1/rounds/{round_id}/bundle");
 
-    /** Takes no token. */
     static final Route PROVE_MEMBERSHIP = new Route(
             MembershipProto.getDescriptor().findServiceByName("Membership").findMethodByName("ProveMembership"),
             GET,
             "/v1/membership");
+
+    private static final ServiceDescriptor LOGIN_SERVICE =
+            LoginProto.getDescriptor().findServiceByName("SingleSignOn");
+    static final Route GET_LOGIN_OPTIONS =
+            new Route(LOGIN_SERVICE.findMethodByName("GetLoginOptions"), GET, "/v1/login");
+    static final Route LOGIN = new Route(LOGIN_SERVICE.findMethodByName("Login"), HttpMethod.POST, "/v1/login");
+    static final List<Route> WITHOUT_TOKEN = List.of(PROVE_MEMBERSHIP, GET_LOGIN_OPTIONS, LOGIN);
 
     private Endpoints() {}
 

@@ -14,7 +14,6 @@ import dev.troth.proto.ExportRoundRequest;
 import dev.troth.proto.ListRoundUpdatesResponse;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeStatus;
-import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.ApiException;
 import dev.troth.protocol.json.InputErrors;
@@ -45,6 +44,9 @@ final class HttpCall {
 
     /** A larger body is parsed on another thread, for the same reason. */
     private static final int MAX_INLINE_BODY_BYTES = 8 << 10;
+
+    /** An ID token with 200 groups has about 12 KiB. */
+    private static final int MAX_ANONYMOUS_BODY_BYTES = 32 << 10;
 
     private final TrothService service;
     private final RoutingContext routing;
@@ -109,17 +111,18 @@ final class HttpCall {
                 }));
     }
 
-    void serveMembership() {
-        Route route = Endpoints.PROVE_MEMBERSHIP;
-        Requests.continueOn(
-                context,
-                CompletableFuture.completedFuture(ProveMembershipRequest.newBuilder())
-                        .thenApply(builder ->
-                                parseRequest(route, builder, Buffer.buffer()).build())
-                        .thenCompose(service::proveMembership)
-                        .thenApply(responses::<Message>reserve),
-                response -> sendMessage(route, response),
-                this::sendError);
+    <B extends Message.Builder> void serveWithoutToken(
+            Route route, B builder, Function<B, CompletableFuture<? extends Message>> operation) {
+        readBody(
+                service.getMemory().createBodyAccount(),
+                MAX_ANONYMOUS_BODY_BYTES,
+                body -> Requests.continueOn(
+                        context,
+                        CompletableFuture.completedFuture(body)
+                                .thenCompose(_ -> operation.apply(parseRequest(route, builder, body)))
+                                .thenApply(responses::<Message>reserve),
+                        response -> sendMessage(route, response),
+                        this::sendError));
     }
 
     void serveMetrics(PrometheusMetrics metrics) {
@@ -136,7 +139,7 @@ final class HttpCall {
                         this::sendError));
     }
 
-    /** No body is read before its sender is authenticated. */
+    /** The body is not read before its sender is authenticated. */
     private void authenticate(
             Function<String, CompletableFuture<Caller>> authenticator, Consumer<Caller> continuation) {
         CompletableFuture<Caller> caller =
@@ -204,15 +207,19 @@ final class HttpCall {
 
     /** The body is JSON whatever its declared type, because {@code curl -d} declares a form. */
     private void readBody(Caller caller, Consumer<Buffer> continuation) {
-        Buffer body = Buffer.buffer();
         BodyAccount account = service.getMemory().createBodyAccount();
         account.setCaller(caller);
+        readBody(account, ApiLimits.MAX_REQUEST_BYTES, continuation);
+    }
+
+    private void readBody(BodyAccount account, int maxBytes, Consumer<Buffer> continuation) {
+        Buffer body = Buffer.buffer();
         request.exceptionHandler(_ -> discardBody(account));
         Futures.runFinally(responses.getClosed(), account::clear);
         request.handler(chunk -> {
             try {
-                if (body.length() + chunk.length() > ApiLimits.MAX_REQUEST_BYTES) {
-                    throw new ApiException(Requests.createTooLargeError(ApiLimits.MAX_REQUEST_BYTES));
+                if (body.length() + chunk.length() > maxBytes) {
+                    throw new ApiException(Requests.createTooLargeError(maxBytes));
                 }
                 account.addBytes(chunk.length());
                 body.appendBuffer(chunk);

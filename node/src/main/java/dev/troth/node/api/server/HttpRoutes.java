@@ -2,9 +2,13 @@ package dev.troth.node.api.server;
 
 import dev.troth.node.api.Futures;
 import dev.troth.node.api.TrothService;
+import dev.troth.node.api.login.SingleSignOn;
 import dev.troth.node.console.ConsoleRoutes;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.ErrorCode;
+import dev.troth.proto.GetLoginOptionsRequest;
+import dev.troth.proto.LoginRequest;
+import dev.troth.proto.ProveMembershipRequest;
 import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.json.InputErrors;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -26,7 +30,7 @@ final class HttpRoutes {
 
     private HttpRoutes() {}
 
-    static Router createRouter(Vertx vertx, TrothService service, PrometheusMetrics metrics) {
+    static Router createRouter(Vertx vertx, TrothService service, SingleSignOn login, PrometheusMetrics metrics) {
         Router router = Router.router(vertx);
         // The router tries one regular expression after another, so the pledges come first.
         for (Endpoint<?> endpoint : Endpoints.UNARY.stream()
@@ -35,7 +39,28 @@ final class HttpRoutes {
             addRoute(router, endpoint.route(), routing -> new HttpCall(service, routing).serve(endpoint, metrics));
         }
         addRoute(router, Endpoints.EXPORT_ROUND, routing -> new HttpCall(service, routing).serveBundle());
-        addRoute(router, Endpoints.PROVE_MEMBERSHIP, routing -> new HttpCall(service, routing).serveMembership());
+        addRoute(
+                router,
+                Endpoints.PROVE_MEMBERSHIP,
+                routing -> new HttpCall(service, routing)
+                        .serveWithoutToken(
+                                Endpoints.PROVE_MEMBERSHIP,
+                                ProveMembershipRequest.newBuilder(),
+                                request -> service.proveMembership(request.build())));
+        addRoute(
+                router,
+                Endpoints.GET_LOGIN_OPTIONS,
+                routing -> new HttpCall(service, routing)
+                        .serveWithoutToken(
+                                Endpoints.GET_LOGIN_OPTIONS,
+                                GetLoginOptionsRequest.newBuilder(),
+                                _ -> login.getOptions()));
+        addRoute(
+                router,
+                Endpoints.LOGIN,
+                routing -> new HttpCall(service, routing)
+                        .serveWithoutToken(
+                                Endpoints.LOGIN, LoginRequest.newBuilder(), request -> login.logIn(request.build())));
         router.get("/metrics").handler(routing -> new HttpCall(service, routing).serveMetrics(metrics));
         router.get("/openapi.json")
                 .handler(routing -> new HttpCall(service, routing)

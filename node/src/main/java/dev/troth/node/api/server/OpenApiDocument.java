@@ -27,7 +27,7 @@ final class OpenApiDocument {
         OpenApiDocument document = new OpenApiDocument();
         Endpoints.UNARY.forEach(endpoint -> document.addOperation(endpoint.route()));
         document.addOperation(Endpoints.EXPORT_ROUND);
-        document.addOperation(Endpoints.PROVE_MEMBERSHIP);
+        Endpoints.WITHOUT_TOKEN.forEach(document::addOperation);
         return document.toJson().encodePrettily() + '\n';
     }
 
@@ -76,7 +76,7 @@ final class OpenApiDocument {
             }
         }
         JsonObject operation = JsonObject.of("operationId", route.rpc().getName(), "parameters", parameters);
-        if (route.equals(Endpoints.PROVE_MEMBERSHIP)) {
+        if (Endpoints.WITHOUT_TOKEN.contains(route)) {
             operation.put("security", new JsonArray());
         }
         if (!bodyFields.isEmpty()) {

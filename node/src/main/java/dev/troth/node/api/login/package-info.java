@@ -1,0 +1,2 @@
+/** Exchanges an OpenID Connect identity for a token that expires. */
+package dev.troth.node.api.login;
