@@ -38,6 +38,7 @@ decode_block = create_decoder(
         3: ("causes", [decode_cause]),
         4: ("batches", [decode_batch_proof]),
         5: ("probe_answers", [decode_cause]),
+        80: ("freshness_statement", decode_cause),
     }
 )
 decode_key_history = create_decoder({1: ("organization_id", bytes.decode), 2: ("epoch_ends", [decode_certificate])})
@@ -55,7 +56,6 @@ decode_dispositions = create_decoder(
     }
 )
 decode_answer = create_decoder({1: ("request_time_millis", int)})
-decode_stream_message = create_decoder({27: ("probe_answer", decode_answer)})
 decode_freshness = create_decoder(
     {
         1: ("organization_id", bytes.decode),
@@ -64,6 +64,7 @@ decode_freshness = create_decoder(
         4: ("answer_sequence", int),
     }
 )
+decode_stream_message = create_decoder({27: ("probe_answer", decode_answer), 87: ("freshness", [decode_freshness])})
 CLAIM_SCHEMA = {1: ("resource", bytes.decode), 2: ("sequence", int)}
 decode_grant_request = create_decoder(
     {**CLAIM_SCHEMA, 3: ("keep_kw", int), 4: ("requested_kw", int), 5: ("intended_kw", int)}
@@ -133,6 +134,7 @@ decode_event = create_decoder(
         65: ("acknowledgement_overdue", decode_numbers),
         80: ("participant_retired", create_decoder({2: ("numbers", decode_packed_varints)})),
         81: ("owner_reachability_changed", create_decoder({1: ("unreachable_organizations", [bytes.decode])})),
+        85: ("cited_freshness", create_decoder({1: ("sequence", int), 2: ("peers", bytes)})),
     }
 )
 decode_run = create_decoder(
@@ -169,6 +171,12 @@ def verify_causes(receipt_verifier, key_histories, block, events, home_id):
     locations = [event["cause"] for event in events if "cause" in event]
     for location, cause in zip(locations, block.get("causes", []), strict=True):
         location["message"] = verify_message(cause, location["sender"], location.get("sequence", 0))
+    for event in events:
+        if citation := event.get("cited_freshness"):
+            statement = verify_message(block["freshness_statement"], home_id, citation.get("sequence", 0))
+            index_bits = int.from_bytes(citation["peers"], "little")
+            stated = decode_stream_message(statement)["freshness"]
+            event["freshness"] = [peer for index, peer in enumerate(stated) if index_bits >> index & 1]
     peers = [
         peer
         for event in events

@@ -2,18 +2,22 @@ package dev.troth.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleFormat;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.explain.ParticipationExplainer;
+import dev.troth.audit.explain.RoundExplainer;
 import dev.troth.audit.participant.ParticipantVerifier;
 import dev.troth.audit.participant.VerifiedParticipation;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.VerificationException;
+import dev.troth.proto.AuditBundle;
 import dev.troth.proto.BundleBatch;
+import dev.troth.proto.BundleBlock;
 import dev.troth.proto.Condition;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.MessageProof;
@@ -109,13 +113,49 @@ class ClosureBundleTest extends ScriptedHistory {
     /** Every member gets the same summary, so it cannot show that a member had no pledge. */
     @Test
     void doesNotAcceptASummaryAloneAsTheWholePart() throws Exception {
-        for (VerifiedParticipation verified : List.of(
-                verifyWithout(message -> !message.hasAnnounce() && !message.hasOutcome()),
-                ParticipantVerifier.verify(getFederation(), c.exportAsParticipant(ROUND_ID)))) {
-            assertThat(verified.disagreements()).isEmpty();
-            assertThat(verified.isSettled()).isFalse();
-            assertThat(verified.listUnprovenClaims()).contains("that the participant had no accepted pledge");
-        }
+        VerifiedParticipation verified = verifyWithout(message -> !message.hasAnnounce() && !message.hasOutcome());
+
+        assertThat(verified.disagreements()).isEmpty();
+        assertThat(verified.isSettled()).isFalse();
+        assertThat(verified.listUnprovenClaims()).contains("that the participant had no accepted pledge");
+    }
+
+    @Test
+    void provesThatAMemberHadNoPledgeOnlyIfItHadNone() throws Exception {
+        VerifiedParticipation bystander = ParticipantVerifier.verify(getFederation(), c.exportAsParticipant(ROUND_ID));
+        VerifiedParticipation owner = verifyWithout(_ -> false);
+
+        assertThat(bystander.certifiesNoPledge()).isTrue();
+        assertThat(bystander.isSettled()).isTrue();
+        assertThat(owner.certifiesNoPledge()).isFalse();
+        assertThat(owner.disagreements()).isEmpty();
+    }
+
+    @Test
+    void provesTheFreshnessThatADecisionOfACommonDeadlineCites() throws Exception {
+        IntStream.range(0, 256).forEach(index -> execute(a, createRound("a:common-" + index, 5, 20_000)));
+        deliverMessages();
+        execute(b, createPledge("a:common-0", "common", createTerms("b:plant", 5)));
+        deliverMessages();
+        skipTo(19_000);
+        skipTo(19_950);
+        skipTo(20_000);
+        skipTo(23_000);
+
+        ByteString file = exportRound("a:common-0");
+
+        assertThat(RoundExplainer.explain(BundleVerifier.verify(getFederation(), file))
+                        .getTimelineList())
+                .anyMatch(entry -> entry.getDescription().contains("age of the last answered probe: b "));
+        AuditBundle.Builder bundle = BundleFormat.decode(file).toBuilder();
+        List<BundleBlock.Builder> citing = bundle.getBlocksBuilderList().stream()
+                .filter(BundleBlock.Builder::hasFreshnessStatement)
+                .toList();
+        assertThat(citing).hasSize(1);
+        citing.getFirst().setFreshnessStatement(citing.getFirst().getProbeAnswers(0));
+        assertThatThrownBy(() -> BundleVerifier.verify(getFederation(), BundleFormat.encode(bundle.build())))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining("stated the freshness");
     }
 
     private List<OutgoingBatch> listSentBatches() {

@@ -96,8 +96,7 @@ class ParticipantBundleTest {
                         assertThat(verified.disagreements()).as(roundId).isEmpty();
                         if (BundleVerifier.verify(history.getFederation(), history.exportRound(roundId))
                                         .isSettled()
-                                && verified.findOutcome() != null
-                                && !verified.hasOnlySummary()) {
+                                && verified.findOutcome() != null) {
                             assertThat(verified.isSettled()).as(roundId).isTrue();
                         }
                         RoundExplanation explanation = ParticipationExplainer.explain(verified);
@@ -292,10 +291,7 @@ class ParticipantBundleTest {
     }
 
     private static void assertMatchesState(RoundExplanation explanation, Round round) {
-        boolean hasOwnOutcome = round.getRulesVersion() < 6 || round.getPledgesCount() > 0;
-        assertThat(explanation.getSettled())
-                .as(round.getId())
-                .isEqualTo(round.getDecidedAtMillis() != 0 && hasOwnOutcome);
+        assertThat(explanation.getSettled()).as(round.getId()).isEqualTo(round.getDecidedAtMillis() != 0);
         assertThat(explanation.getTerms()).isEqualTo(round.getTerms());
         assertThat(explanation.getPledgesList().stream()
                         .filter(pledge -> !pledge.hasRefusal())

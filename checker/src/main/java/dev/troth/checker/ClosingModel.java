@@ -72,7 +72,7 @@ final class ClosingModel {
             return;
         }
         evidence = new HashMap<>();
-        event.getFreshnessList().forEach(peer -> evidence.put(peer.getOrganizationId(), peer));
+        home.probes.listEvidence(event).forEach(peer -> evidence.put(peer.getOrganizationId(), peer));
         for (HomePledge pledge : round.pledges) {
             // With standby, such a pledge supports nothing. An omitted owner still counts as one without an answer.
             boolean isExcluded = round.terms.getStandbyKw() != 0 && (pledge.lost || pledge.displaced);

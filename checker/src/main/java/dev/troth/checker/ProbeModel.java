@@ -4,8 +4,11 @@ import static dev.troth.checker.Check.FRESH_CONFIRMATION;
 
 import dev.troth.checker.BlockContext.Message;
 import dev.troth.proto.PeerFreshness;
+import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -41,6 +44,9 @@ final class ProbeModel {
     /** What was true before each answer of the current block. An event can precede any of those answers. */
     private final Set<PeerFreshness> superseded = new HashSet<>();
 
+    /** The freshness that the current block has stated. */
+    private final Map<Long, List<PeerFreshness>> statementsBySequence = new HashMap<>();
+
     private long timeMillis;
     private Predicate<String> isDisconnected = _ -> false;
 
@@ -66,10 +72,14 @@ final class ProbeModel {
     void beginBlock(BlockContext block) {
         timeMillis = block.getTimeMillis();
         superseded.clear();
+        statementsBySequence.clear();
         isDisconnected = block.retirements::isDisconnected;
         for (Message message : block.listReceived()) {
             if (message.body().hasProbeAnswer()) {
                 applyAnswer(message, block.getHeight());
+            } else if (message.body().getFreshnessCount() > 0
+                    && message.peerId().equals(organizationId)) {
+                statementsBySequence.put(message.sequence(), message.body().getFreshnessList());
             }
         }
     }
@@ -93,6 +103,24 @@ final class ProbeModel {
                         peerId);
             }
         }
+    }
+
+    /** Returns the evidence that an event of the current block lists or cites. */
+    List<PeerFreshness> listEvidence(RoundEvent event) {
+        List<PeerFreshness> evidence = new ArrayList<>(event.getFreshnessList());
+        List<PeerFreshness> stated =
+                statementsBySequence.getOrDefault(event.getCitedFreshness().getSequence(), List.of());
+        for (int index = 0; index < event.getCitedFreshness().getPeers().size() * Byte.SIZE; index++) {
+            if ((event.getCitedFreshness().getPeers().byteAt(index / Byte.SIZE) >> (index % Byte.SIZE) & 1) == 0) {
+                continue;
+            }
+            if (index < stated.size()) {
+                evidence.add(stated.get(index));
+            } else {
+                violations.add(FRESH_CONFIRMATION, "%s cited freshness that its block did not state", organizationId);
+            }
+        }
+        return evidence;
     }
 
     /** Returns whether {@code evidence} was true at some point of the current block. */

@@ -139,6 +139,8 @@ public enum Mutation {
     NO_PROXY_ROUTES,
     /** The home takes expected_kw from a report that crossed a later request. */
     OLD_ESTIMATE_COUNTED,
+    /** A decision cites the freshness that an earlier block has stated. */
+    OLD_FRESHNESS_CITED,
     /** An answer from long before the round became ready is fresh. */
     OLD_PROBE_COUNTED,
     /** One failed owner counts as the home's own lag, and prolongs the wait for its answer. */
@@ -151,6 +153,8 @@ public enum Mutation {
     OUTDATED_BACKGROUND_DECISION,
     /** A call under max_kw follows the merit order, even if a cheaper owner is overdue. */
     OVERDUE_OWNER_CALLED_FIRST,
+    /** A member with accepted pledges also certifies that it has none. */
+    OWNER_CERTIFIES_NO_PLEDGE,
     /** An owner gives no notice for the issued effects that require its own declined pledge. */
     OWN_DEPENDENTS_NOT_NOTIFIED,
     /** An overdue owner's answer does not wake a parked round. */

@@ -1,5 +1,6 @@
 package dev.troth.audit.bundle;
 
+import dev.troth.core.probe.CitedFreshness;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.ledger.Protobufs;
 import dev.troth.ledger.event.BlockEvents;
@@ -14,11 +15,14 @@ import dev.troth.proto.Certificate;
 import dev.troth.proto.Event;
 import dev.troth.proto.MessageLocation;
 import dev.troth.proto.PeerFreshness;
+import dev.troth.proto.RoundEvent;
+import dev.troth.proto.StreamMessage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
@@ -74,7 +78,18 @@ public final class BundleExporter {
             if (event.getRound().hasCause()) {
                 block.addCauses(proveMessage(proofs, event.getRound().getCause(), batchIndexes));
             }
-            for (PeerFreshness peer : ProbeAnswers.listProven(event.getRound())) {
+            RoundEvent.Builder expanded = event.getRound().toBuilder();
+            if (expanded.hasCitedFreshness()) {
+                block.setFreshnessStatement(
+                        proveMessage(proofs, ProbeAnswers.getStatementLocation(event), batchIndexes));
+                StreamMessage statement = Protobufs.parseTrusted(
+                        StreamMessage.parser(),
+                        block.getFreshnessStatement().getMessage().getMessage(),
+                        "freshness");
+                expanded.addAllFreshness(
+                        Objects.requireNonNull(CitedFreshness.findCited(expanded.getCitedFreshness(), statement)));
+            }
+            for (PeerFreshness peer : ProbeAnswers.listProven(expanded.build())) {
                 BlockProofs answerProofs = peer.getAnswerHeight() == event.getHeight()
                         ? proofs
                         : BlockProofs.fromArchive(readBlock.apply(peer.getAnswerHeight()), getKeyHistory);

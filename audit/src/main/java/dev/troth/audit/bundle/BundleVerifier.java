@@ -1,6 +1,7 @@
 package dev.troth.audit.bundle;
 
 import com.google.protobuf.ByteString;
+import dev.troth.core.probe.CitedFreshness;
 import dev.troth.core.round.RoundReplay;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -89,6 +90,9 @@ public final class BundleVerifier {
         }
         Iterator<BundleCause> remainingCauses = block.getCausesList().iterator();
         Iterator<BundleCause> remainingAnswers = block.getProbeAnswersList().iterator();
+        List<BundleCause> statements =
+                block.hasFreshnessStatement() ? List.of(block.getFreshnessStatement()) : List.of();
+        Iterator<BundleCause> remainingStatements = statements.iterator();
         for (RunProof run : block.getRunsList()) {
             for (Event event : verifyRun(run, header)) {
                 checkNextEvent(event);
@@ -99,17 +103,26 @@ public final class BundleVerifier {
                         ? verifyCause(remainingCauses, event, certificates.batches())
                                 .header()
                         : header;
-                for (PeerFreshness peer : ProbeAnswers.listProven(event.getRound())) {
+                var certified = new VerifiedRound.CertifiedEvent(
+                        event,
+                        header,
+                        causeHeader,
+                        verifyCitation(remainingStatements, event, header, certificates.batches()));
+                for (PeerFreshness peer : ProbeAnswers.listProven(certified.expandFreshness())) {
                     verifyProbeAnswer(remainingAnswers, event, peer, certificates.batches());
                 }
-                events.add(new VerifiedRound.CertifiedEvent(event, header, causeHeader));
+                events.add(certified);
             }
         }
-        long usedBatchCount = Stream.concat(block.getCausesList().stream(), block.getProbeAnswersList().stream())
+        long usedBatchCount = Stream.of(block.getCausesList(), block.getProbeAnswersList(), statements)
+                .flatMap(List::stream)
                 .map(BundleCause::getBatchIndex)
                 .distinct()
                 .count();
-        if (remainingCauses.hasNext() || remainingAnswers.hasNext() || usedBatchCount != block.getBatchesCount()) {
+        if (remainingCauses.hasNext()
+                || remainingAnswers.hasNext()
+                || remainingStatements.hasNext()
+                || usedBatchCount != block.getBatchesCount()) {
             throw new VerificationException(subject + " lists a message or a batch that caused no event");
         }
     }
@@ -159,6 +172,27 @@ public final class BundleVerifier {
         }
         causes.put(cause.toBuilder().setHeight(event.getHeight()).build(), message.message());
         return message;
+    }
+
+    /** Returns the freshness that {@code event} cites, which its own block must have stated. */
+    private List<PeerFreshness> verifyCitation(
+            Iterator<BundleCause> remainingStatements, Event event, BlockHeader header, List<VerifiedBatch> batches)
+            throws VerificationException {
+        if (!event.getRound().hasCitedFreshness()) {
+            return List.of();
+        }
+        MessageLocation location = ProbeAnswers.getStatementLocation(event);
+        VerifiedMessage statement = verifyNextMessage(remainingStatements, batches);
+        List<PeerFreshness> cited = statement != null
+                        && hasLocation(statement, location)
+                        && statement.header().equals(header)
+                ? CitedFreshness.findCited(event.getRound().getCitedFreshness(), statement.message())
+                : null;
+        if (statement == null || cited == null) {
+            throw createFailure(event, "lacks the proof that its block stated the freshness that it cites");
+        }
+        causes.put(location.toBuilder().setHeight(event.getHeight()).build(), statement.message());
+        return cited;
     }
 
     /** The answer repeats the time of the home's probe, so its sender certifies how recently it was reachable. */

@@ -2,6 +2,7 @@ package dev.troth.audit.bundle;
 
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Event;
+import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import java.util.List;
@@ -22,8 +23,23 @@ public record VerifiedRound(String roundId, List<CertifiedEvent> events, int cer
      *
      * @param causeHeader the sender's header that certifies the message that caused the event, or else {@code header}. It
      *     is of the block that sent the message, or of a later one.
+     * @param citedFreshness what the event's {@code cited_freshness} selects
      */
-    public record CertifiedEvent(Event event, BlockHeader header, BlockHeader causeHeader) {}
+    public record CertifiedEvent(
+            Event event, BlockHeader header, BlockHeader causeHeader, List<PeerFreshness> citedFreshness) {
+        public CertifiedEvent(Event event, BlockHeader header, BlockHeader causeHeader) {
+            this(event, header, causeHeader, List.of());
+        }
+
+        /** Returns the round's event with the cited elements in its {@code freshness}. */
+        public RoundEvent expandFreshness() {
+            return citedFreshness.isEmpty()
+                    ? event.getRound()
+                    : event.getRound().toBuilder()
+                            .addAllFreshness(citedFreshness)
+                            .build();
+        }
+    }
 
     /** Returns null if the log ends before the decision. */
     public @Nullable RoundDecided findDecision() {

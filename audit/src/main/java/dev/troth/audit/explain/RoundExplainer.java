@@ -73,7 +73,7 @@ public final class RoundExplainer {
         String homeId = Identifiers.getOrganizationId(roundId);
         for (CertifiedEvent certified : events) {
             Event event = certified.event();
-            RoundEvent roundEvent = appliedLists.expandEvent(event.getRound());
+            RoundEvent roundEvent = appliedLists.expandEvent(certified.expandFreshness());
             explainer.applyEvent(roundEvent, event.getTimeMillis());
             evidence.applyEvent(roundEvent, certified.causeHeader());
             contingencies.applyEvent(roundEvent, event.getTimeMillis());

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Lists the messages that one block exchanged with the homes of other organizations' rounds, and its abandonments. */
+/** Lists the messages that one block exchanged with the homes of other organizations' rounds, and those to itself about them. */
 public final class BlockMessages {
     /** {@code location} has the sender and the sequence number. */
     public record Entry(String roundId, MessageLocation location, StreamMessage message) {}
@@ -27,7 +27,7 @@ public final class BlockMessages {
         FROM_HOME,
         TO_HOME,
         /** From the participant to itself. */
-        ABANDONMENT,
+        TO_SELF,
         NO_ROUND;
 
         static Direction of(StreamMessage message) {
@@ -56,7 +56,6 @@ public final class BlockMessages {
                         WITHDRAW,
                         VOTES,
                         RECALL,
-                        APPLIED,
                         EFFECT_REPORT,
                         EFFECTS_ACKNOWLEDGED,
                         ACTIVATED,
@@ -65,7 +64,8 @@ public final class BlockMessages {
                         STAND_DOWN_CONFIRMED,
                         VALIDITY_REPORT,
                         DELIVERY_REPORT -> TO_HOME;
-                case ABANDONED -> ABANDONMENT;
+                case ABANDONED -> TO_SELF;
+                case APPLIED -> message.getApplied().getHomeId().isEmpty() ? TO_HOME : TO_SELF;
                 case CONTROL,
                         REGISTRY,
                         PROBE,
@@ -99,12 +99,19 @@ public final class BlockMessages {
         String ownId = Certificates.getTrustedHeader(block.getCertificate()).getOrganizationId();
         for (OutgoingBatch sent : block.getOutgoingList()) {
             if (sent.getReceiver().equals(ownId)) {
-                messages.addAbandonments(ownId, sent, homeFilter);
+                messages.addOwnMessages(ownId, sent, homeFilter);
             } else if (homeFilter.test(sent.getReceiver())) {
                 messages.addBatch(sent.getReceiver(), ownId, sent.getFirstSequence(), sent.getBatch());
             }
         }
         return messages.entries;
+    }
+
+    /** Requires a message of {@link Direction#TO_SELF}. */
+    static String getNamedHomeId(StreamMessage message) {
+        return message.hasAbandoned()
+                ? message.getAbandoned().getHomeId()
+                : message.getApplied().getHomeId();
     }
 
     private void addBatch(String homeId, String sender, long firstSequence, MessageBatch batch) {
@@ -118,12 +125,12 @@ public final class BlockMessages {
         }
     }
 
-    private void addAbandonments(String ownId, OutgoingBatch sent, Predicate<String> homeFilter) {
+    private void addOwnMessages(String ownId, OutgoingBatch sent, Predicate<String> homeFilter) {
         PackedBytes messages = Batches.getMessages(sent.getBatch());
         for (int index = 0; index < messages.size(); index++) {
             StreamMessage message = parseMessage(messages.get(index));
-            if (message.hasAbandoned() && homeFilter.test(message.getAbandoned().getHomeId())) {
-                addEntry(message.getAbandoned().getHomeId(), ownId, sent.getFirstSequence() + index, message);
+            if (Direction.of(message) == Direction.TO_SELF && homeFilter.test(getNamedHomeId(message))) {
+                addEntry(getNamedHomeId(message), ownId, sent.getFirstSequence() + index, message);
             }
         }
     }

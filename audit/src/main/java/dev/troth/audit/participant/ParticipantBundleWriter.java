@@ -55,9 +55,10 @@ public final class ParticipantBundleWriter {
         Map<BatchProof, BundleBatch.Builder> batches = new LinkedHashMap<>();
         for (BlockMessages.Entry entry : BlockMessages.listEntries(block, homeId::equals)) {
             MessageLocation location = entry.location();
-            if (entry.roundId().equals(roundId) && entry.message().hasAbandoned()) {
+            if (entry.roundId().equals(roundId)
+                    && BlockMessages.Direction.of(entry.message()) == BlockMessages.Direction.TO_SELF) {
                 addMessage(batches, BlockProofs.fromArchive(block, getKeyHistory), location);
-                omitsHomeMessages = entry.message().getAbandoned().getOutcomeKnown();
+                omitsHomeMessages |= entry.message().getAbandoned().getOutcomeKnown();
             } else if (entry.roundId().equals(roundId)
                     && !(omitsHomeMessages && location.getSender().equals(homeId))
                     && location.getSequence() > lastSequenceBySender.getOrDefault(location.getSender(), -1L)) {

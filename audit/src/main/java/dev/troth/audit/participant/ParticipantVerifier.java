@@ -40,12 +40,15 @@ public final class ParticipantVerifier {
         List<VerifiedMessage> received = new ArrayList<>();
         List<VerifiedMessage> sent = new ArrayList<>();
         List<VerifiedMessage> abandonments = new ArrayList<>();
+        List<VerifiedMessage> noPledgeStatements = new ArrayList<>();
         for (List<VerifiedMessage> batch :
                 ParallelVerification.verifyAll(bundle.getBatchesList(), part -> verifyBatch(bundle, keys, part))) {
             for (VerifiedMessage message : batch) {
-                List<VerifiedMessage> stream = message.message().hasAbandoned()
-                        ? abandonments
-                        : message.sender().equals(bundle.getParticipantId()) ? sent : received;
+                List<VerifiedMessage> stream = switch (Direction.of(message.message())) {
+                    case TO_SELF -> message.message().hasAbandoned() ? abandonments : noPledgeStatements;
+                    case TO_HOME -> sent;
+                    case FROM_HOME, NO_ROUND -> received;
+                };
                 if (!stream.isEmpty() && stream.getLast().sequence() >= message.sequence()) {
                     throw new VerificationException(
                             AgreementCheck.describeMessage(message) + " is listed twice or out of stream order");
@@ -69,12 +72,18 @@ public final class ParticipantVerifier {
         List<String> disagreements =
                 new ArrayList<>(ClosureOutcomes.listDisagreements(received, rules.has(Feature.CLOSURES)));
         disagreements.addAll(AgreementCheck.listDisagreements(rules, termsHash, joined, sent, abandonments));
+        if (received.stream()
+                .anyMatch(verified -> verified.message().getPledgeAnswer().hasNumber())) {
+            noPledgeStatements.forEach(statement ->
+                    disagreements.add(AgreementCheck.describeMessage(statement) + " denies a listed accepted pledge"));
+        }
         return new VerifiedParticipation(
                 roundId,
                 bundle.getParticipantId(),
                 joined,
                 List.copyOf(sent),
                 List.copyOf(abandonments),
+                !noPledgeStatements.isEmpty(),
                 List.copyOf(disagreements));
     }
 
@@ -98,12 +107,12 @@ public final class ParticipantVerifier {
 
     private static boolean belongsToBundle(VerifiedMessage verified, ParticipantBundle bundle) {
         Direction direction = Direction.of(verified.message());
-        if (direction == Direction.ABANDONMENT) {
+        if (direction == Direction.TO_SELF) {
             StreamMessage message = verified.message();
             return verified.sender().equals(bundle.getParticipantId())
                     && verified.receiver().equals(bundle.getParticipantId())
                     && bundle.getRoundId()
-                            .equals(Identifiers.join(message.getAbandoned().getHomeId(), message.getRoundName()));
+                            .equals(Identifiers.join(BlockMessages.getNamedHomeId(message), message.getRoundName()));
         }
         boolean isFromHome = direction == Direction.FROM_HOME;
         String homeId = isFromHome ? verified.sender() : verified.receiver();

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param received the home's messages in stream order, from the announcement. A summary includes its closure entry.
  * @param sent the participant's messages in stream order
  * @param abandonments the participant's Abandoned message to itself, if it retired the home while the round was live
+ * @param certifiesNoPledge whether the participant has certified that it had no accepted pledge
  * @param disagreements empty if the two sides agree
  */
 public record VerifiedParticipation(
@@ -30,6 +31,7 @@ public record VerifiedParticipation(
         List<VerifiedMessage> received,
         List<VerifiedMessage> sent,
         List<VerifiedMessage> abandonments,
+        boolean certifiesNoPledge,
         List<String> disagreements) {
     /** What only the home's bundle or a replay can show. */
     private static final List<String> NOT_PROVEN = List.of(
@@ -45,12 +47,15 @@ public record VerifiedParticipation(
     }
 
     /**
-     * Returns whether the outcome is a summary that the whole audience shares, without an entry. An owner's bundle that
-     * omits all its pledges looks the same as that of a member without pledges.
+     * Returns whether the outcome is a summary that the whole audience shares, with neither an entry nor the
+     * participant's statement that it had no pledge. An owner's bundle that omits all its pledges looks like that.
      */
     public boolean hasOnlySummary() {
         Outcome outcome = findOutcome();
-        return outcome != null && !outcome.hasDispositions() && getRules().has(Feature.CLOSURES);
+        return outcome != null
+                && !certifiesNoPledge
+                && !outcome.hasDispositions()
+                && getRules().has(Feature.CLOSURES);
     }
 
     /** Returns null if the bundle ends before the home's outcome. */

@@ -43,11 +43,14 @@ final class ParticipationText {
         Outcome outcome = part.findOutcome();
         if (outcome != null) {
             facts.add("the home certified that the round " + EventDescriptions.describeOutcome(outcome.getSummary())
-                    + (part.hasOnlySummary()
+                    + (part.hasOnlySummary() || part.certifiesNoPledge()
                             ? ""
                             : ", and that it accepted exactly the listed "
                                     + outcome.getDispositions().getNumbersCount() + " pledges of "
                                     + part.participantId()));
+        }
+        if (part.certifiesNoPledge()) {
+            facts.add(part.participantId() + " certified that it had no accepted pledge");
         }
         if (part.hasApplied()) {
             facts.add(part.participantId() + " logged exactly the effects and releases of that outcome");

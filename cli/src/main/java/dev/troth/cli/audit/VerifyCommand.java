@@ -51,8 +51,8 @@ final class VerifyCommand extends VerifyingCommand {
         bundle.requireAgreement();
         if (bundle.hasOnlySummary() && !allowUnsettled) {
             throw new VerificationException("the bundle of " + bundle.roundId()
-                    + " has only the outcome's summary: the participant had no pledge, or all were removed."
-                    + " The home's bundle shows which. Accept the summary with --allow-unsettled");
+                    + " has only the outcome's summary: the participant's part was removed, or the export was early."
+                    + " Export it again, or accept the summary with --allow-unsettled");
         }
         if (!bundle.isSettled() && !allowUnsettled) {
             throw new VerificationException("the bundle of " + bundle.roundId()

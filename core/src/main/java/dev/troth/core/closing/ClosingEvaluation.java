@@ -8,7 +8,6 @@ import dev.troth.core.rules.Feature;
 import dev.troth.proto.AttemptStarted;
 import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.GraceElapsed;
-import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.ReadinessChanged;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundParked;
@@ -72,13 +71,7 @@ public final class ClosingEvaluation {
     }
 
     public static RoundEvent addEvidence(RoundEvent.Builder event, ClosingRound round, HomeContext home) {
-        BitSet owners = round.getPledges().getOwners();
-        for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
-            PeerFreshness evidence = home.freshness().findEvidence(round.getOrganizationId(owner));
-            if (evidence != null) {
-                event.addFreshness(evidence);
-            }
-        }
+        home.freshness().addEvidence(event, round.getPledges().getOwners(), round::getOrganizationId);
         return event.build();
     }
 

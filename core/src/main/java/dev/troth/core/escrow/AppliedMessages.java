@@ -8,10 +8,11 @@ import dev.troth.ledger.hash.AppliedHasher;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.Applied;
 import dev.troth.proto.StreamMessage;
-import java.util.LinkedHashMap;
+import dev.troth.protocol.Mutation;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedMap;
 
 /**
  * Answers each outcome with Applied. In a burst it postpones those for which nothing waits, because the homes are still
@@ -25,11 +26,13 @@ final class AppliedMessages {
 
     private static final long WORK_PER_ROUND = 10;
 
-    private record Answer(Participation round, ByteString logHash, boolean hasDeferredEffects, long timeMillis) {}
+    record Answer(Participation round, ByteString logHash, boolean hasDeferredEffects, long timeMillis) {}
 
     private final Streams streams;
     private final int maxImmediateCount;
-    private final SequencedMap<Participation, Answer> postponed = new LinkedHashMap<>();
+
+    /** Oldest first. It can list answers that were sent early, but never starts with one. */
+    private final Deque<Answer> postponed = new ArrayDeque<>();
 
     // Of the executing block.
     private int outcomeCount;
@@ -42,12 +45,19 @@ final class AppliedMessages {
 
     /** Takes the fields of the round's {@code outcome_applied} event. */
     void answerOutcome(Participation round, ByteString logHash, boolean hasDeferredEffects, long timeMillis) {
-        if (round.getPledges().getAcceptedCount() == 0 || round.isAbandoned()) {
+        if (round.isAbandoned()) {
+            return;
+        }
+        if (round.getPledges().getAcceptedCount() == 0 || Mutation.OWNER_CERTIFIES_NO_PLEDGE.isActive()) {
+            certifyNoPledge(round);
+        }
+        if (round.getPledges().getAcceptedCount() == 0) {
             return;
         }
         Answer answer = new Answer(round, logHash, hasDeferredEffects, timeMillis);
-        if (++outcomeCount > maxImmediateCount && !hasSentDue && canPostpone(answer)) {
-            postponed.put(round, answer);
+        if ((++outcomeCount > maxImmediateCount || continuesBurst(round)) && !hasSentDue && canPostpone(answer)) {
+            postponed.addLast(answer);
+            round.postponedAnswer = answer;
         } else {
             sendAnswer(answer);
         }
@@ -55,8 +65,12 @@ final class AppliedMessages {
 
     /** Call it before any other message of {@code round} is sent. */
     void sendPostponed(Participation round) {
-        Answer answer = postponed.isEmpty() ? null : postponed.remove(round);
+        Answer answer = postponed.isEmpty() ? null : round.postponedAnswer;
         if (answer != null) {
+            round.postponedAnswer = null;
+            while (!postponed.isEmpty() && postponed.getFirst().round().postponedAnswer == null) {
+                postponed.removeFirst();
+            }
             sendAnswer(answer);
         }
     }
@@ -65,9 +79,9 @@ final class AppliedMessages {
     void sendDue(long nowMillis, boolean isCheckpoint) {
         long work = 0;
         while (!postponed.isEmpty() && (isCheckpoint || (getNextDueMillis() <= nowMillis && work < WORK_PER_BLOCK))) {
-            Answer answer = postponed.pollFirstEntry().getValue();
-            work += WORK_PER_ROUND + answer.round().getPledges().getOfferedCount();
-            sendAnswer(answer);
+            Participation round = postponed.getFirst().round();
+            work += WORK_PER_ROUND + round.getPledges().getOfferedCount();
+            sendPostponed(round);
         }
         hasSentDue = true;
     }
@@ -78,19 +92,40 @@ final class AppliedMessages {
     }
 
     long getNextDueMillis() {
-        return postponed.isEmpty()
-                ? TimerQueue.NEVER
-                : postponed.firstEntry().getValue().timeMillis() + DELAY_MILLIS;
+        return postponed.isEmpty() ? TimerQueue.NEVER : postponed.getFirst().timeMillis() + DELAY_MILLIS;
     }
 
-    /** No later event changes what a retired round's Applied says. */
+    /** A common deadline's outcomes arrive in many blocks, some of which have few. */
+    private boolean continuesBurst(Participation round) {
+        return !postponed.isEmpty()
+                && round.getRules().has(Feature.HASHED_APPLIED)
+                && round.getTerms().getDeadlineMillis()
+                        == postponed.getLast().round().getTerms().getDeadlineMillis();
+    }
+
+    /** No later event changes the Applied of a round that awaits nothing of its home. One with an own standby pledge does. */
     private static boolean canPostpone(Answer answer) {
         Participation round = answer.round();
         return round.getRules().has(Feature.POSTPONED_APPLIED)
                 && !round.awaitsHome()
                 && !answer.hasDeferredEffects()
-                && round.getTerms().getStandbyKw() == 0
+                && (round.getTerms().getStandbyKw() == 0 || round.getRules().has(Feature.HASHED_APPLIED))
                 && answer.timeMillis() + DELAY_MILLIS < round.getWindow().getStartMillis();
+    }
+
+    /** Takes a round whose outcome this organization has applied without an accepted pledge. */
+    void certifyNoPledge(Participation round) {
+        if (round.getRules().has(Feature.CLOSURES) && !round.getHomeId().equals(streams.getOrganizationId())) {
+            streams.certifyStatement(output -> {
+                output.writeIdentifier(
+                        StreamMessage.ROUND_NAME_FIELD_NUMBER,
+                        round.getId(),
+                        round.getHomeId().length() + 1);
+                int mark = output.beginMessage(StreamMessage.APPLIED_FIELD_NUMBER);
+                output.writeIdentifier(Applied.HOME_ID_FIELD_NUMBER, round.getHomeId());
+                output.endMessage(mark);
+            });
+        }
     }
 
     private void sendAnswer(Answer answer) {

@@ -76,6 +76,7 @@ final class PlainOutcomes {
         });
         round.applyOutcome(outcome.summary(), outcome.sequence(), receivedHeight, 0, false, false);
         participations.indexOutcome(round);
+        recorder.getApplied().certifyNoPledge(round);
         return true;
     }
 

@@ -224,6 +224,9 @@ final class InputPreparer {
             ApiError error = Validation.validateRegistryMessage(message.getRegistry(), inbound.sender());
             return error == null ? null : error.getMessage();
         }
+        if (message.getFreshnessCount() > 0 || !message.getApplied().getHomeId().isEmpty()) {
+            return "an organization sends freshness and applied.home_id only to itself";
+        }
         if (inbound.roundId().isEmpty() && !message.hasControl() && !message.hasProbe() && !message.hasProbeAnswer()) {
             return "round_name is not a valid name";
         }

@@ -1,9 +1,12 @@
 package dev.troth.core.probe;
 
 import dev.troth.proto.PeerFreshness;
+import dev.troth.proto.RoundEvent;
 import dev.troth.protocol.Mutation;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a home's probes show about each organization at one block time. No organization's link affects another. */
@@ -50,6 +53,16 @@ public interface Freshness {
                         >= Math.max(
                                 readyMillis - getAgeLimitMillis(roundTripMillis),
                                 getTimeMillis() - roundTripMillis - TOLERANCE_MILLIS);
+    }
+
+    /** States the evidence of {@code owners}, which are indexes into an audience, in {@code event}. */
+    default void addEvidence(RoundEvent.Builder event, BitSet owners, IntFunction<String> getOrganizationId) {
+        for (int owner = owners.nextSetBit(0); owner >= 0; owner = owners.nextSetBit(owner + 1)) {
+            PeerFreshness evidence = findEvidence(getOrganizationId.apply(owner));
+            if (evidence != null) {
+                event.addFreshness(evidence);
+            }
+        }
     }
 
     /** Returns what {@link LoggedFreshness} needs to give the same answers for {@code organizationIds}. */

@@ -213,6 +213,12 @@ public final class PeerProbes implements Freshness {
                         + 1;
     }
 
+    /** Returns the time of the block with the peer's last answer, or 0. */
+    public long getAnswerArrivalMillis(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer == null ? 0 : peer.row.getAnswerArrivalMillis();
+    }
+
     public long getLastRoundTripMillis(String peerId) {
         Peer peer = peers.get(peerId);
         return peer == null ? INITIAL_ROUND_TRIP_MILLIS : peer.row.getLastRoundTripMillis();

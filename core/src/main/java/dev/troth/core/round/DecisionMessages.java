@@ -1,6 +1,5 @@
 package dev.troth.core.round;
 
-import com.google.protobuf.ByteString;
 import dev.troth.core.home.closing.ClosureEntries;
 import dev.troth.core.home.closing.OwnerDecisions;
 import dev.troth.core.home.settlement.AppliedHashes;
@@ -25,15 +24,11 @@ sealed interface DecisionMessages permits DecisionMessages.InClosure, OutcomeMes
             List<String> audience = round.getAudience().getOrganizationIds();
             String name = round.getName();
             boolean hasDeferredEffects = !round.getSettlement().getDeferred().isEmpty();
-            ByteString logHash = round.getDigest().getLogHash();
-            for (int index = 0; index < audience.size(); index++) {
-                if (entries.hasEntry(index)) {
-                    int memberIndex = index;
-                    sink.sendSerialized(
-                            audience.get(index),
-                            output -> entries.writeMessage(output, memberIndex, name, hasDeferredEffects, logHash));
-                }
-            }
+            entries.sendMessages(
+                    name,
+                    hasDeferredEffects,
+                    round.getDigest().getLogHash(),
+                    (body, memberIndex) -> sink.sendSerialized(audience.get(memberIndex), body));
             Outcome.Builder outcome = Outcome.newBuilder().setSummary(decision.getSummary());
             if (decision.hasDay()) {
                 outcome.setDay(decision.getDay());

@@ -276,6 +276,8 @@ public enum Feature {
     BATCHED_ACKNOWLEDGEMENTS(6),
     /** A home stores the states of a round's pledges apart from their offers. The round's version decides. */
     PLEDGE_STATE_PAGES(6),
+    /** The decisions of a common deadline cite one statement of their block's freshness. The round's version decides. */
+    CITED_FRESHNESS(6),
     /** A round's outcome is a {@code ClosureEntry} and a shared summary. The round's version decides, never the block's. */
     CLOSURES(6);
 

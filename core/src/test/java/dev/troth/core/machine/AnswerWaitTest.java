@@ -105,6 +105,20 @@ class AnswerWaitTest extends Scenario {
     }
 
     @Test
+    void keepsWaitingWhileStaleAnswersArrive() {
+        pauseOwners(OWNER_IDS, 3_000);
+        federation.runUntil(DEADLINE + 3_040);
+        OWNER_IDS.forEach(id -> federation.pause(id, DEADLINE + 7_000));
+
+        federation.runUntil(DEADLINE + 7_000);
+        assertThat(listClosingKinds()).isEmpty();
+
+        federation.runUntil(DEADLINE + 7_200);
+        assertThat(listClosingKinds())
+                .containsExactly(RoundEvent.KindCase.ATTEMPT_STARTED, RoundEvent.KindCase.DECIDED);
+    }
+
+    @Test
     void leavesThreeQuartersOfTheTimeUntilDecideBy() {
         openRound("home:short", createRoundTerms(10).setDecideByMillis(DEADLINE + 400));
         submitAccepted("home:short", "q", createFirm("c:plant", 10));
@@ -125,6 +139,28 @@ class AnswerWaitTest extends Scenario {
         federation.runUntil(DEADLINE);
 
         assertThat(getRound("home:unmet").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+    }
+
+    @Test
+    void statesTheFreshnessOnceForEachBlockThatFinalizes() {
+        openRound("home:same", createRoundTerms(10));
+        openRound("home:later", createRoundTerms(10).setDeadlineMillis(DEADLINE + 2_000));
+        submitAccepted("home:same", "q", createFirm("c:plant", 10));
+        submitAccepted("home:later", "s", createFirm("c:plant", 10));
+
+        federation.runUntil(DEADLINE + 2_000);
+
+        TestOrganization home = federation.getOrganization("home");
+        assertThat(home.sent.get("home"))
+                .filteredOn(message -> message.getFreshnessCount() > 0)
+                .hasSize(2);
+        assertThat(home.events)
+                .filteredOn(event -> event.getRound().hasDecided())
+                .allMatch(event -> event.getRound().getFreshnessCount() == 0)
+                .extracting(event -> home.listFreshness(event.getRound()).stream()
+                        .map(peer -> peer.getOrganizationId())
+                        .toList())
+                .containsExactly(OWNER_IDS, List.of("c"), List.of("c"));
     }
 
     /** The owners miss the last probe before the deadline. */

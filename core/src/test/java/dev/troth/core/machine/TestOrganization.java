@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.EscrowLimits;
 import dev.troth.core.escrow.RebuiltEscrow;
 import dev.troth.core.home.day.DayTask;
+import dev.troth.core.probe.CitedFreshness;
 import dev.troth.core.round.BackgroundDecision;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
@@ -35,7 +36,9 @@ import dev.troth.proto.Federation;
 import dev.troth.proto.Genesis;
 import dev.troth.proto.InboundStream;
 import dev.troth.proto.OrganizationEvent;
+import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RegisterToken;
+import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -279,6 +282,15 @@ final class TestOrganization {
                 .filter(OrganizationEvent::hasInvalidMessage)
                 .map(event -> event.getInvalidMessage().getReason())
                 .toList();
+    }
+
+    /** Returns the evidence that one of this home's events lists or cites. */
+    List<PeerFreshness> listFreshness(RoundEvent event) {
+        return event.hasCitedFreshness()
+                ? CitedFreshness.findCited(
+                        event.getCitedFreshness(),
+                        sent.get(id).get((int) event.getCitedFreshness().getSequence()))
+                : event.getFreshnessList();
     }
 
     List<Event> listRoundEvents(String roundId) {

@@ -11,7 +11,7 @@ public final class AppliedHasher {
 
     private final Hasher hasher = Hasher.getThreadInstance().begin(HashDomain.APPLIED_PLEDGES);
 
-    /** @param committedKw 0 for a pledge that is released or retained as standby */
+    /** Takes a {@code committedKw} of 0 for a pledge that is released or retained as standby. */
     public void addPledge(int number, long committedKw, boolean isStandby) {
         hasher.putInt(number).putLong(isStandby ? STANDBY_KW : committedKw);
     }

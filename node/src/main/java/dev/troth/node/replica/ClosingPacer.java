@@ -47,7 +47,7 @@ public final class ClosingPacer {
         return timeMillis >= backlog.deadlineMillis() && backlog.roundCount() > proposedRoundCount;
     }
 
-    /** @param uncertifiedCount the proposed blocks without a certificate, apart from those behind a stall */
+    /** Returns whether a block may follow {@code uncertifiedCount} others, which omits those behind a stall. */
     public boolean mayExceedPipeline(long timeMillis, long uncertifiedCount) {
         return isBlockDue(timeMillis) && uncertifiedCount < ReplicatedLog.MAX_UNCERTIFIED_BLOCKS;
     }

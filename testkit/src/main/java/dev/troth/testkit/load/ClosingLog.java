@@ -1,12 +1,15 @@
 package dev.troth.testkit.load;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.troth.core.probe.CitedFreshness;
 import dev.troth.ledger.event.BlockEvents;
 import dev.troth.ledger.key.Certificates;
 import dev.troth.proto.ArchivedBlock;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Event;
 import dev.troth.proto.OutgoingBatch;
+import dev.troth.proto.PeerFreshness;
+import dev.troth.proto.RoundEvent;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.io.UncheckedIOException;
@@ -15,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Collects the closing messages of selected rounds from certified blocks. Thread-safe. */
@@ -42,22 +46,25 @@ final class ClosingLog {
     void addBlock(ArchivedBlock block) {
         BlockHeader header = Certificates.getTrustedHeader(block.getCertificate());
         BlockEvents events = BlockEvents.fromArchive(block);
-        for (Event event : events.list(Event.KindCase.ROUND)) {
-            if (event.getRound().hasDecided() && messagesByRound.containsKey(event.getActorId())) {
-                addDecision(header.getOrganizationId(), event);
-            }
-        }
         for (Event event : events.list(Event.KindCase.PARTICIPATION)) {
             if (event.getParticipation().hasOutcomeApplied() && messagesByRound.containsKey(event.getActorId())) {
                 appliedMillis.put(
                         new Participation(event.getActorId(), header.getOrganizationId()), header.getTimeMillis());
             }
         }
+        StreamMessage statement = StreamMessage.getDefaultInstance();
         for (OutgoingBatch outgoing : block.getOutgoingList()) {
             int offset = 0;
             for (int size : outgoing.getBatch().getMessageSizesList()) {
-                addMessage(header, outgoing.getReceiver(), parseMessage(outgoing, offset, size));
+                StreamMessage message = parseMessage(outgoing, offset, size);
+                statement = message.getFreshnessCount() > 0 ? message : statement;
+                addMessage(header, outgoing.getReceiver(), message);
                 offset += size;
+            }
+        }
+        for (Event event : events.list(Event.KindCase.ROUND)) {
+            if (event.getRound().hasDecided() && messagesByRound.containsKey(event.getActorId())) {
+                addDecision(header.getOrganizationId(), event, statement);
             }
         }
     }
@@ -75,10 +82,14 @@ final class ClosingLog {
         return messages;
     }
 
-    private synchronized void addDecision(String home, Event event) {
+    private synchronized void addDecision(String home, Event event, StreamMessage statement) {
+        RoundEvent decided = event.getRound();
+        List<PeerFreshness> evidence = decided.hasCitedFreshness()
+                ? Objects.requireNonNull(CitedFreshness.findCited(decided.getCitedFreshness(), statement))
+                : decided.getFreshnessList();
         probesByRound.put(
                 event.getActorId(),
-                event.getRound().getFreshnessList().stream()
+                evidence.stream()
                         .map(owner -> new SentProbe(home, owner.getOrganizationId(), owner.getRequestTimeMillis()))
                         .toList());
     }

@@ -23,7 +23,10 @@ public record AnswerWait(long startMillis, long lagMillis) {
     /** From the start or the last lag. One failed owner delays the other owners' effects by this. */
     private static final long TIMEOUT_MILLIS = 200;
 
-    private static final long MAX_DELAY_MILLIS = 5_000;
+    private static final long MAX_DELAY_MILLIS = 30_000;
+
+    /** A home that gets no answer from most peers for so long is cut off. */
+    private static final long MAX_SILENCE_MILLIS = 5_000;
 
     /** A round waits for at most this part of the time in which it can finalize. */
     private static final long MAX_DELAY_DIVISOR = 4;
@@ -80,14 +83,16 @@ public record AnswerWait(long startMillis, long lagMillis) {
         }
     }
 
-    /** Returns whether most peers are not fresh, which shows that the home reads their answers late. */
+    /** Returns whether most peers are not fresh although they still answer, which shows that the home reads their answers late. */
     private boolean isLagging(PeerProbes probes) {
         int peerCount = 0;
         int staleCount = 0;
         for (String peerId : probes.listProbedPeers()) {
             if (!probes.isRetired(peerId)) {
                 peerCount++;
-                staleCount += probes.isFresh(peerId, startMillis) ? 0 : 1;
+                long silenceMillis =
+                        probes.getTimeMillis() - Math.max(startMillis, probes.getAnswerArrivalMillis(peerId));
+                staleCount += probes.isFresh(peerId, startMillis) || silenceMillis >= MAX_SILENCE_MILLIS ? 0 : 1;
             }
         }
         return Mutation.ONE_STALE_PEER_IS_LAG.isActive()

@@ -2,11 +2,14 @@ package dev.troth.core.home.closing;
 
 import com.google.protobuf.ByteString;
 import dev.troth.core.state.Prefetcher;
+import dev.troth.core.wire.WireBody;
 import dev.troth.core.wire.WireWriter;
 import dev.troth.proto.ClosureEntry;
 import dev.troth.proto.ConditionInputs;
 import dev.troth.proto.StreamMessage;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Each owner's {@code ClosureEntry} for one decision, serialized as far as it depends on neither the decision's time nor
@@ -15,6 +18,10 @@ import java.util.Arrays;
 public final class ClosureEntries {
     private static final int DISPOSITION_BITS = 4;
 
+    /** The name and the log hash of most rounds. */
+    private static final int COMMON_FIELDS_CAPACITY = 96;
+
+    private final BitSet effectOwners = new BitSet();
     private final byte[] bytes;
 
     /** Where each member's fields start in {@link #bytes}, and then where the last one's end. */
@@ -27,6 +34,7 @@ public final class ClosureEntries {
             OwnerDecisions.Part part = decisions.findPart(memberIndex);
             if (part != null) {
                 writePart(output, part, decisions.getConditionalKw());
+                effectOwners.set(memberIndex, part.hasEffect());
             }
             offsets[memberIndex + 1] = output.getSize();
         }
@@ -40,24 +48,41 @@ public final class ClosureEntries {
         prefetcher.touch(bytes.length == 0 ? 0 : bytes[bytes.length / 2]);
     }
 
-    /** Returns whether the member has an accepted pledge. */
-    public boolean hasEntry(int memberIndex) {
-        return offsets[memberIndex] < offsets[memberIndex + 1];
+    /** Returns the members with a committed or standby pledge. The caller must not change the set. */
+    public BitSet getEffectOwners() {
+        return effectOwners;
     }
 
     /**
-     * Writes the fields of the {@code StreamMessage} with a member's entry.
+     * Passes each owner's index and {@code StreamMessage} to {@code sink}, which must write it at once.
      *
      * @param logHash the chain hash of the round's events, the decision included
      */
-    public void writeMessage(
-            WireWriter output, int memberIndex, String roundName, boolean hasDeferredEffects, ByteString logHash) {
-        output.writeIdentifier(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
-        int mark = output.beginMessage(StreamMessage.CLOSURE_ENTRY_FIELD_NUMBER);
-        output.writeRawBytes(bytes, offsets[memberIndex], offsets[memberIndex + 1] - offsets[memberIndex]);
-        output.writeLong(ClosureEntry.HAS_DEFERRED_EFFECTS_FIELD_NUMBER, hasDeferredEffects ? 1 : 0);
-        output.writeBytes(ClosureEntry.LOG_HASH_FIELD_NUMBER, logHash);
-        output.endMessage(mark);
+    public void sendMessages(
+            String roundName, boolean hasDeferredEffects, ByteString logHash, ObjIntConsumer<WireBody> sink) {
+        var common = new WireWriter(COMMON_FIELDS_CAPACITY);
+        common.writeIdentifier(StreamMessage.ROUND_NAME_FIELD_NUMBER, roundName);
+        int nameSize = common.getSize();
+        common.writeLong(ClosureEntry.HAS_DEFERRED_EFFECTS_FIELD_NUMBER, hasDeferredEffects ? 1 : 0);
+        common.writeBytes(ClosureEntry.LOG_HASH_FIELD_NUMBER, logHash);
+        var body = new WireBody() {
+            int memberIndex;
+
+            @Override
+            public void writeFields(WireWriter output) {
+                output.writeRawBytes(common.getBuffer(), 0, nameSize);
+                int mark = output.beginMessage(StreamMessage.CLOSURE_ENTRY_FIELD_NUMBER);
+                output.writeRawBytes(bytes, offsets[memberIndex], offsets[memberIndex + 1] - offsets[memberIndex]);
+                output.writeRawBytes(common.getBuffer(), nameSize, common.getSize() - nameSize);
+                output.endMessage(mark);
+            }
+        };
+        for (int index = 0; index + 1 < offsets.length; index++) {
+            if (offsets[index] < offsets[index + 1]) {
+                body.memberIndex = index;
+                sink.accept(body, index);
+            }
+        }
     }
 
     private static void writePart(WireWriter output, OwnerDecisions.Part part, long conditionalKw) {
