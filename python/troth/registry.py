@@ -80,10 +80,15 @@ class RegistryClient:
             start = lease["period"]["start"]
         return lease
 
-    def release_meters(self, name: str, meter_ids: Iterable[str], at: str | None = None) -> MeterLease:
-        """Ends the leases at the time `at`, or now. CAPACITY_IN_USE names the earliest time at which they can end."""
-        pages = _split_into_pages(meter_ids)
-        return [self._change_meters(name, "release", {"meter_ids": page, "at": at}) for page in pages][-1]
+    def release_meters(
+        self, name: str, meter_ids: Iterable[str], at: str | None = None, remaining_kw: int | None = None
+    ) -> MeterLease:
+        """Ends the leases at the time `at`, or now. CAPACITY_IN_USE names the earliest time at which they can end.
+
+        While the resource keeps other meters, its capacity from `at` on must be at most `remaining_kw`.
+        """
+        bodies = [{"meter_ids": page, "at": at, "remaining_kw": remaining_kw} for page in _split_into_pages(meter_ids)]
+        return [self._change_meters(name, "release", body) for body in bodies][-1]
 
     def list_meters(self, name: str) -> Iterator[Meter]:
         """Yields the meters of the resource `name` whose leases have not all ended."""

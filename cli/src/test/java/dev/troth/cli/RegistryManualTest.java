@@ -29,7 +29,7 @@ class RegistryManualTest {
             token = (directory / "org-02/admin.token").read_text()
             client = troth.Client(troth.Federation.load("old.json"), "org-02", token, state_directory="state", timeout=300)
             client.registry.lease_meters("fleet", [f"home-{index}" for index in range(2500)])
-            client.registry.release_meters("fleet", ["home-7"])
+            client.registry.release_meters("fleet", ["home-7"], remaining_kw=5000)
             fleet = client.put_resource("fleet", {"capacity_kw": 5000}, meter_ids=["extra"])
             print("python counts", fleet["meter_count"], "and lists", len(list(client.registry.list_meters("fleet"))))
             try:

@@ -72,7 +72,10 @@ public final class RegistryClient {
                         FinalRefusals.NONE));
     }
 
-    /** Ends a resource's leases of any number of meters. CAPACITY_IN_USE names the earliest time at which they can end. */
+    /**
+     * Ends a resource's leases of any number of meters, in requests of 1,000. CAPACITY_IN_USE names the earliest time at
+     * which they can end. Each request that leaves other meters needs {@code remaining_kw}.
+     */
     public CompletableFuture<MeterChange> releaseMeters(ReleaseMetersRequest request) {
         ReleaseMetersRequest template = request.toBuilder().clearMeterIds().build();
         return sendPages(

@@ -4,6 +4,7 @@ import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Table;
 import dev.troth.cli.common.TimeOptions;
@@ -176,6 +177,15 @@ public final class MeterCommand {
         @Nullable
         String time;
 
+        @Option(
+                names = "--remaining",
+                paramLabel = "POWER",
+                converter = Quantities.PowerConverter.class,
+                description =
+                        "Required if the resource keeps other meters: what those can deliver. Lower its capacity to that first.")
+        @Nullable
+        Long remainingKw;
+
         @Option(names = "--all", description = "Every meter of the resource.")
         boolean releasesAll;
 
@@ -192,12 +202,17 @@ public final class MeterCommand {
                 getErr().println(resolveId(resource) + " has no meter");
                 return ExitStatus.SUCCESS;
             }
-            MeterChange change = await(client.getRegistryClient()
-                    .releaseMeters(ReleaseMetersRequest.newBuilder()
-                            .setName(name)
-                            .addAllMeterIds(meterIds)
-                            .setAtMillis(resolveOptionalMillis("--at", time))
-                            .build()));
+            var request = ReleaseMetersRequest.newBuilder()
+                    .setName(name)
+                    .addAllMeterIds(meterIds)
+                    .setAtMillis(resolveOptionalMillis("--at", time));
+            if (releasesAll) {
+                // Meters remain only between its requests.
+                request.setRemainingKw(Limits.MAX_CAPACITY_KW);
+            } else if (remainingKw != null) {
+                request.setRemainingKw(remainingKw);
+            }
+            MeterChange change = await(client.getRegistryClient().releaseMeters(request.build()));
             print(
                     change,
                     out -> out.printf(

@@ -1,9 +1,11 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.validation.Limits;
+import dev.troth.proto.CapacityStep;
+import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 
-/** Tells the registry until when a resource's meters are in use. */
+/** Tells the registry how a resource uses its meters. */
 public final class ResourceUsage {
     private final Resources resources;
 
@@ -24,6 +26,19 @@ public final class ResourceUsage {
         long endMillis = findHoldingsEndMillis(holdings, fromMillis);
         Window span = holdings.getCapacity().getConflictSpan(Windows.create(endMillis, endMillis + 1));
         return span.getStartMillis() < endMillis ? span.getEndMillis() : endMillis;
+    }
+
+    /** Returns the highest capacity that the resource's ceiling allows from {@code fromMillis} on, or 0 if it does not exist. */
+    public long findMaxCapacityKw(String resourceId, long fromMillis) {
+        ResourceActor resource = resources.find(resourceId);
+        if (resource == null) {
+            return 0;
+        }
+        ResourceTerms ceiling = resource.getHoldings().getLimits().ceiling();
+        return ceiling.getScheduleList().stream()
+                .filter(step -> step.getWindow().getEndMillis() > fromMillis)
+                .mapToLong(CapacityStep::getCapacityKw)
+                .reduce(ceiling.getCapacityKw(), Math::max);
     }
 
     private static long findHoldingsEndMillis(Holdings holdings, long fromMillis) {

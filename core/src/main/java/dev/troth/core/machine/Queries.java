@@ -99,6 +99,7 @@ final class Queries implements StateQueries {
                         Identifiers.join(
                                 actors.organizationId, command.getPutResource().getName()),
                         command.getPutResource().getTerms());
+            case REGISTRY -> command.getRegistry().hasLeaseMeters();
             default -> false;
         };
     }

@@ -35,6 +35,9 @@ final class RegistrySteps {
 
     /** Returns why the registry prevents a new pledge to a known round of {@code homeId}, or null. */
     static @Nullable ApiError checkPledge(Actors actors, String homeId, SubmitPledgeRequest request) {
+        if (!actors.registry.restrictsPledges()) {
+            return null;
+        }
         Participation round = actors.participations.getTable().find(request.getRoundId());
         RoundTerms terms = Objects.requireNonNull(round).getTerms();
         return actors.registry.checkPledge(

@@ -62,6 +62,12 @@ final class MeterCoverage {
         return index < 0 ? 0 : counts[index];
     }
 
+    int getMaxCount(long fromMillis) {
+        return Arrays.stream(counts, Math.max(0, findStep(timesMillis, fromMillis)), counts.length)
+                .max()
+                .orElse(0);
+    }
+
     int getStepCount() {
         return counts.length;
     }

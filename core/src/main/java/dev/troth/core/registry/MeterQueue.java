@@ -10,8 +10,11 @@ import java.util.List;
 
 /** The unanswered requests of one owner, oldest first. The owner and its registrar apply the same limit. */
 final class MeterQueue {
-    /** Of one queue, and of what a block requests or decides. The unit is one meter, which takes a few microseconds. */
-    static final int MAX_WORK = 2_100;
+    /** Of what a block requests, and of what it decides. The unit is one meter, which takes a few microseconds. */
+    static final int MAX_BLOCK_WORK = 1_250;
+
+    /** Two full requests, so that the registrar decides one while the other travels. */
+    private static final int MAX_WORK = 2_100;
 
     private static final int WORK_PER_REQUEST = 4;
     private static final int BYTES_PER_WORK = 128;

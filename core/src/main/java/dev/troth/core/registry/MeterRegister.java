@@ -22,7 +22,9 @@ import dev.troth.protocol.Mutation;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -79,7 +81,7 @@ final class MeterRegister {
             MeterRequest request = queue.getRequests().peekFirst();
             if (request != null) {
                 work += MeterQueue.computeWork(request.getMeterIdsList());
-                if (work > MeterQueue.MAX_WORK) {
+                if (work > MeterQueue.MAX_BLOCK_WORK) {
                     return;
                 }
                 decideRequest(ownerIds.get(index), queue.removeOldest());
@@ -125,11 +127,14 @@ final class MeterRegister {
             answer.setRefusal(ApiErrors.create(ERROR_CODE_INVALID_STATE, ownerProblem));
         }
         recordEvent(RegistryEvent.newBuilder().setOrganizationId(ownerId).setMetersDecided(answer));
+        // The meters of an aggregate have equal rows, which are computed and held in memory once.
+        Map<Meter, Meter> resultsByRow = new HashMap<>();
+        long nowMillis = context.log().getTimeMillis();
         for (int index = 0; index < meters.size() && !answer.hasRefusal(); index++) {
             rows.putRow(
                     request.getMeterIds(index),
-                    Leases.applyRequest(
-                            meters.get(index), request, context.log().getTimeMillis()));
+                    resultsByRow.computeIfAbsent(
+                            meters.get(index), row -> Leases.applyRequest(row, request, nowMillis)));
         }
         context.sendMessage(ownerId, RegistryMessage.newBuilder().setMeterAnswer(answer));
     }

@@ -6,8 +6,10 @@ import dev.troth.core.store.KeyRange;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.Meter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,7 +18,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +39,30 @@ final class MeterRows {
 
     /** Returns the rows in the order of {@code ids}, with an empty one for an unknown id. */
     List<Meter> getRows(List<String> ids) {
-        Map<String, Meter> rows = new HashMap<>();
-        List<String> storedIds = new ArrayList<>();
-        for (String id : ids) {
-            Meter row = findInMemory(id);
+        Meter[] rows = new Meter[ids.size()];
+        List<Integer> storedIndexes = new ArrayList<>();
+        for (int index = 0; index < rows.length; index++) {
+            Meter row = findInMemory(ids.get(index));
+            rows[index] = row != null ? row : Meter.getDefaultInstance();
             if (row == null) {
-                storedIds.add(id);
-            } else {
-                rows.put(id, row);
+                storedIndexes.add(index);
             }
         }
-        rows.putAll(table.findRows(store, Meter.parser(), storedIds, UnaryOperator.identity()));
-        return ids.stream()
-                .map(id -> rows.getOrDefault(id, Meter.getDefaultInstance()))
-                .toList();
+        List<byte @Nullable []> values = storedIndexes.isEmpty()
+                ? List.of()
+                : store.getAll(storedIndexes.stream()
+                        .map(index -> table.getKey(ids.get(index)))
+                        .toList());
+        // Equal rows, which are the rule in an aggregate, are parsed once.
+        Map<ByteBuffer, Meter> rowsByValue = new HashMap<>();
+        for (int position = 0; position < values.size(); position++) {
+            byte[] value = values.get(position);
+            if (value != null) {
+                rows[storedIndexes.get(position)] = rowsByValue.computeIfAbsent(
+                        ByteBuffer.wrap(value), _ -> table.parseValue(Meter.parser(), value));
+            }
+        }
+        return Arrays.asList(rows);
     }
 
     /** Returns the first {@code limit} rows with an id between {@code afterId} and {@code endId}. Some may be empty. */

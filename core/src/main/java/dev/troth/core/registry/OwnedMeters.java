@@ -2,6 +2,7 @@ package dev.troth.core.registry;
 
 import static dev.troth.proto.ErrorCode.ERROR_CODE_CAPACITY_IN_USE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_OVERLOADED;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_TOO_LARGE;
@@ -33,6 +34,7 @@ import dev.troth.protocol.ApiErrors;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.Mutation;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,11 +42,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,11 @@ final class OwnedMeters {
         if (refusal != null) {
             return new CommandResult.Refused(refusal);
         }
-        lease.addAllMeterIds(selectMeters(lease, request.getMeterIdsList(), parts -> !parts.equals(List.of(period))));
+        readMeters(lease.getResource(), request.getMeterIdsList()).forEach((meterId, meter) -> {
+            if (!Leases.listLeasedParts(meter, period).equals(List.of(period))) {
+                lease.addMeterIds(meterId);
+            }
+        });
         if (lease.getMeterIdsCount() == 0) {
             return describeChange(lease, 0);
         }
@@ -112,7 +117,7 @@ final class OwnedMeters {
                     "the leases of resource " + lease.getResource() + " start or end at " + MAX_STEP_COUNT
                             + " different times, which is the limit");
         }
-        return sendRequest(caller, lease);
+        return sendRequest(caller, lease, List.of());
     }
 
     CommandResult releaseMeters(Caller caller, ReleaseMetersRequest request) {
@@ -132,15 +137,19 @@ final class OwnedMeters {
                     "a lease of these meters awaits the answer of the registrar, "
                             + context.state().getRegistrarId());
         }
-        List<Meter> meters = rows.getRows(listRowIds(release.getResource(), request.getMeterIdsList()));
-        int unknownIndex = meters.indexOf(Meter.getDefaultInstance());
-        if (unknownIndex >= 0) {
-            return Refusals.refuse(
-                    ERROR_CODE_NOT_FOUND,
-                    "resource " + release.getResource() + " has no lease of meter "
-                            + request.getMeterIds(unknownIndex));
+        List<Meter> releasedMeters = new ArrayList<>();
+        for (var entry :
+                readMeters(release.getResource(), request.getMeterIdsList()).entrySet()) {
+            if (entry.getValue().equals(Meter.getDefaultInstance())) {
+                return Refusals.refuse(
+                        ERROR_CODE_NOT_FOUND,
+                        "resource " + release.getResource() + " has no lease of meter " + entry.getKey());
+            }
+            if (!Leases.listLeasedParts(entry.getValue(), release.getPeriod()).isEmpty()) {
+                release.addMeterIds(entry.getKey());
+                releasedMeters.add(entry.getValue());
+            }
         }
-        release.addAllMeterIds(selectMeters(release, request.getMeterIdsList(), parts -> !parts.isEmpty()));
         if (release.getMeterIdsCount() == 0) {
             return describeChange(release, 0);
         }
@@ -152,7 +161,25 @@ final class OwnedMeters {
                             + " uses its meters after at=" + Instant.ofEpochMilli(atMillis) + "; release them at "
                             + Instant.ofEpochMilli(usageEndMillis));
         }
-        return sendRequest(caller, release);
+        refusal = checkRemainingCapacity(release, request);
+        return refusal != null ? new CommandResult.Refused(refusal) : sendRequest(caller, release, releasedMeters);
+    }
+
+    /** A lease has no kW. A resource that kept its capacity beside other meters would still offer what has left it. */
+    private @Nullable ApiError checkRemainingCapacity(MeterRequestOrBuilder release, ReleaseMetersRequest request) {
+        long atMillis = release.getPeriod().getStartMillis();
+        long capacityKw = usage.findMaxCapacityKw(release.getResource(), atMillis);
+        if (capacityKw <= request.getRemainingKw()
+                || findCoverage(release.getResource()).getMaxCount(atMillis) <= release.getMeterIdsCount()) {
+            return null;
+        }
+        return ApiErrors.create(
+                ERROR_CODE_INVALID_STATE,
+                "resource " + release.getResource() + " keeps other meters, and a capacity of up to " + capacityKw
+                        + " kW from at=" + Instant.ofEpochMilli(atMillis) + "; lower that to "
+                        + (request.hasRemainingKw()
+                                ? "remaining_kw=" + request.getRemainingKw()
+                                : "what they can deliver, and state it as remaining_kw"));
     }
 
     void handleAnswer(String senderId, MeterAnswer answer) throws InvalidMessageException {
@@ -162,7 +189,14 @@ final class OwnedMeters {
                 || oldest.getNumber() != answer.getNumber()) {
             throw new InvalidMessageException("the answer is not the registrar's to the oldest pending request");
         }
-        recordEvent(null, RegistryEvent.newBuilder().setMetersAnswered(answer));
+        context.organization()
+                .recordRegistryEvent(
+                        null,
+                        RegistryEvent.newBuilder().setMetersAnswered(answer).build());
+        pending.removeOldest();
+        if (!oldest.getIsRelease() && !answer.hasRefusal()) {
+            applyRequest(oldest, rows.getRows(listRowIds(oldest.getResource(), oldest.getMeterIdsList())));
+        }
     }
 
     /** Returns null for a resource that has never had a meter. */
@@ -215,7 +249,7 @@ final class OwnedMeters {
 
     private @Nullable ApiError chargeWork(String resourceId, List<String> meterIds) {
         int work = MeterQueue.computeWork(meterIds) + findCoverage(resourceId).getStepCount() / STEPS_PER_WORK;
-        if (blockWork + work > MeterQueue.MAX_WORK) {
+        if (blockWork + work > MeterQueue.MAX_BLOCK_WORK) {
             return ApiErrors.create(ERROR_CODE_OVERLOADED, "this block has reached its limit on changes of meters");
         }
         blockWork += work;
@@ -229,15 +263,13 @@ final class OwnedMeters {
                 .setPeriod(period);
     }
 
-    /** Returns, ascending, the meters whose leased parts of the request's period pass {@code filter}. */
-    private List<String> selectMeters(
-            MeterRequestOrBuilder request, List<String> meterIds, Predicate<List<Window>> filter) {
-        List<Meter> meters = rows.getRows(listRowIds(request.getResource(), meterIds));
-        return IntStream.range(0, meterIds.size())
-                .filter(index -> filter.test(Leases.listLeasedParts(meters.get(index), request.getPeriod())))
-                .mapToObj(meterIds::get)
-                .sorted()
-                .toList();
+    private SortedMap<String, Meter> readMeters(String resourceId, List<String> meterIds) {
+        List<Meter> meters = rows.getRows(listRowIds(resourceId, meterIds));
+        SortedMap<String, Meter> metersById = new TreeMap<>();
+        for (int index = 0; index < meterIds.size(); index++) {
+            metersById.put(meterIds.get(index), meters.get(index));
+        }
+        return metersById;
     }
 
     /** Returns the last pending lease of the same resource that shares a meter with {@code request}, or null. */
@@ -251,7 +283,8 @@ final class OwnedMeters {
                 .orElse(null);
     }
 
-    private CommandResult sendRequest(Caller caller, MeterRequest.Builder builder) {
+    /** {@code releasedMeters} has the rows of a release's meters. */
+    private CommandResult sendRequest(Caller caller, MeterRequest.Builder builder, List<Meter> releasedMeters) {
         String registrarId = context.state().getRegistrarId();
         if (!pending.hasRoomFor(builder.getMeterIdsList())) {
             return Refusals.refuse(
@@ -259,7 +292,14 @@ final class OwnedMeters {
                     "earlier changes of meters await the answer of the registrar, " + registrarId);
         }
         MeterRequest request = builder.build();
-        recordEvent(caller, RegistryEvent.newBuilder().setMetersRequested(request));
+        context.organization()
+                .recordRegistryEvent(
+                        caller,
+                        RegistryEvent.newBuilder().setMetersRequested(request).build());
+        pending.addRequest(request);
+        if (request.getIsRelease()) {
+            applyRequest(request, releasedMeters);
+        }
         context.sendMessage(registrarId, RegistryMessage.newBuilder().setMeterRequest(request));
         return describeChange(request, request.getIsRelease() ? 0 : request.getNumber());
     }
@@ -273,43 +313,32 @@ final class OwnedMeters {
                 pendingNumber);
     }
 
-    private void recordEvent(@Nullable Caller caller, RegistryEvent.Builder builder) {
-        RegistryEvent event = builder.build();
-        context.organization().recordRegistryEvent(caller, event);
-        if (event.hasMetersRequested()) {
-            pending.addRequest(event.getMetersRequested());
-            if (event.getMetersRequested().getIsRelease()) {
-                applyRequest(event.getMetersRequested());
-            }
-        } else {
-            MeterRequest request = pending.removeOldest();
-            if (!request.getIsRelease() && !event.getMetersAnswered().hasRefusal()) {
-                applyRequest(request);
-            }
-        }
-    }
-
-    private void applyRequest(MeterRequest request) {
+    private void applyRequest(MeterRequest request, List<Meter> meters) {
         long nowMillis = context.log().getTimeMillis();
         List<String> rowIds = listRowIds(request.getResource(), request.getMeterIdsList());
-        List<Meter> meters = rows.getRows(rowIds);
         NavigableMap<Long, Integer> deltasByMillis = new TreeMap<>();
+        Map<Meter, Meter> resultsByRow = new HashMap<>();
         for (int index = 0; index < meters.size(); index++) {
             for (Window part : Leases.listLeasedParts(meters.get(index), request.getPeriod())) {
                 addCount(deltasByMillis, part, -1);
             }
-            Meter.Builder row = Leases.applyRequest(meters.get(index), request, nowMillis).toBuilder();
-            // The row stays, so that a repeated release succeeds. The owner reads no other meaning from that field.
             rows.putRow(
                     rowIds.get(index),
-                    row.setPrunedUntilMillis(row.getLeasesCount() == 0 ? nowMillis : 0)
-                            .build());
+                    resultsByRow.computeIfAbsent(meters.get(index), row -> computeRow(row, request, nowMillis)));
         }
         if (!request.getIsRelease()) {
             addCount(deltasByMillis, request.getPeriod(), meters.size());
         }
         putCoverage(request.getResource(), findCoverage(request.getResource()).addDeltas(deltasByMillis, nowMillis));
         changedIds.add(request.getResource());
+    }
+
+    /** A row without leases keeps the time of its release, so that it is stored and a repeated release succeeds. */
+    private static Meter computeRow(Meter row, MeterRequest request, long nowMillis) {
+        Meter result = Leases.applyRequest(row, request, nowMillis);
+        return result.toBuilder()
+                .setPrunedUntilMillis(result.getLeasesCount() == 0 ? nowMillis : 0)
+                .build();
     }
 
     private void putCoverage(String resourceId, MeterCoverage coverage) {

@@ -105,6 +105,11 @@ public final class RegistryHost {
         return register.hasQueuedRequests();
     }
 
+    /** Returns false if no member has a registrar, so that {@link #checkPledge} refuses nothing. A home's record precedes its rounds. */
+    public boolean restrictsPledges() {
+        return state.hasRecords();
+    }
+
     public boolean isSuspended(String id) {
         return state.isSuspended(id);
     }
@@ -134,9 +139,6 @@ public final class RegistryHost {
 
     /** Returns why the resource cannot be pledged for {@code window} to a round of {@code homeId} with {@code terms}, or null. */
     public @Nullable ApiError checkPledge(String homeId, RoundTerms terms, String resourceId, Window window) {
-        if (!state.hasRecords() && !terms.getRegisteredOnly()) {
-            return null;
-        }
         String problem = findPledgeProblem(homeId, terms, resourceId, window);
         return problem == null ? null : ApiErrors.create(ERROR_CODE_INVALID_STATE, problem);
     }

@@ -60,6 +60,7 @@ final class RegistryChecks {
                 checkNoUnknownField("request", request);
                 checkName("name", request.getName());
                 checkMeterIds(request.getMeterIdsList());
+                checkRange("remaining_kw", request.getRemainingKw(), 0, Limits.MAX_CAPACITY_KW);
                 checkRange("at", request.getAtMillis(), 0, Limits.MAX_TIME_MILLIS - 1);
             }
             case KIND_NOT_SET -> throw new InvalidFieldException("command", "is empty");

@@ -14,6 +14,7 @@ import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_ID_CONFLICT;
+import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_STATE;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +122,22 @@ final class MeterLeaseTest extends RegistryScenario {
     }
 
     @Test
+    void resourceThatKeepsOtherMetersLowersItsCapacityFirst() {
+        leaseMeters("east:plant", 0, 0, "m1", "m2");
+        assertThat(releaseMeters("east:plant", START + HOUR, "m1", 25).getMessage())
+                .contains("keeps other meters, and a capacity of up to 40 kW");
+
+        putResource("east:plant", createResourceTerms(25).addSchedule(Requests.createStep(createWindow(0, 1), 40)));
+
+        assertThat(releaseMeters("east:plant", START + HOUR - 1, "m1", 25).getCode())
+                .isEqualTo(ERROR_CODE_INVALID_STATE);
+        assertThat(releaseMeters("east:plant", START + HOUR, "m1", 25).getMessage())
+                .isEmpty();
+        assertThat(releaseMeters("east:plant", START + HOUR, "m2", 0).getMessage())
+                .isEmpty();
+    }
+
+    @Test
     void meterMovesOnlyAtTheBoundaryOfAnEnergyBudget() {
         putResource("east:battery", createResourceTerms(10).addEnergyBudgets(createBudget(createWindow(0, 24), 10)));
         leaseMeters("east:battery", 0, 0, "m1");
@@ -186,7 +203,7 @@ final class MeterLeaseTest extends RegistryScenario {
     }
 
     @Test
-    void noBlockDecidesMoreThanTwoFullRequests() {
+    void noBlockRequestsOrDecidesMoreThanOneFullRequest() {
         federation.disableJitter();
         for (String resourceId : List.of("home:fleet", "east:fleet", "west:fleet")) {
             List<Command> leases = IntStream.range(0, 3)
@@ -202,7 +219,13 @@ final class MeterLeaseTest extends RegistryScenario {
                             .results()
                             .getFirst())
                     .extracting(result -> getRefusal(result).getRetryable())
-                    .containsExactly(false, false, true);
+                    .containsExactly(false, true, true);
+            assertThat(getRefusal(federation.execute(Identifiers.getOrganizationId(resourceId), ADMIN, leases.get(1)))
+                            .getMessage())
+                    .isEmpty();
+            assertThat(getRefusal(federation.execute(Identifiers.getOrganizationId(resourceId), ADMIN, leases.get(2)))
+                            .getMessage())
+                    .startsWith("earlier changes of meters await");
         }
         federation.runFor(REPLY_MILLIS);
 
@@ -210,7 +233,8 @@ final class MeterLeaseTest extends RegistryScenario {
                         .filter(event -> event.getOrganization().getRegistry().hasMetersDecided())
                         .collect(Collectors.groupingBy(Event::getHeight, Collectors.counting()))
                         .values())
-                .containsExactly(2L, 2L, 2L);
+                .hasSize(6)
+                .containsOnly(1L);
         assertThat(listMeterIds("west:fleet")).hasSize(2_000).isSorted();
         assertThat(federation.getOrganization("west").getQueries().getRegistry().countMeters("west:fleet"))
                 .isEqualTo(2_000);
@@ -287,12 +311,17 @@ final class MeterLeaseTest extends RegistryScenario {
     }
 
     private ApiError releaseMeters(String resourceId, long atMillis, String meterId) {
+        return releaseMeters(resourceId, atMillis, meterId, 40);
+    }
+
+    private ApiError releaseMeters(String resourceId, long atMillis, String meterId, long remainingKw) {
         return getRefusal(execute(
                 Identifiers.getOrganizationId(resourceId),
                 RegistryCommand.newBuilder()
                         .setReleaseMeters(ReleaseMetersRequest.newBuilder()
                                 .setName(Identifiers.getName(resourceId))
                                 .addMeterIds(meterId)
+                                .setRemainingKw(remainingKw)
                                 .setAtMillis(atMillis))));
     }
 

@@ -77,7 +77,7 @@ final class CommandRunner {
     /** A refusal fails the future. */
     CompletableFuture<CommandResult> submit(Caller caller, Command command) {
         requireValid(command);
-        if (!heap.isExhausted() || !(command.hasOpenRound() || command.hasPutResource())) {
+        if (!heap.isExhausted() || !(command.hasOpenRound() || command.hasPutResource() || command.hasRegistry())) {
             return submitAdmitted(caller, command);
         }
         return replica.read(true, queries -> queries.mayAddMemory(command))

@@ -239,6 +239,7 @@ final class RegistryWorkload {
             var release = ReleaseMetersRequest.newBuilder()
                     .setName(name)
                     .addMeterIds(meterId)
+                    .setRemainingKw(choices.drawChance(0.9) ? Limits.MAX_CAPACITY_KW : 60)
                     .setAtMillis(choices.drawChance(0.3) ? 0 : period.getStartMillis())
                     .build();
             owner.callWithRetries(2, service -> service.getRegistry().releaseMeters(ADMIN, release), countResult);
