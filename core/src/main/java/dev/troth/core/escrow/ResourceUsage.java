@@ -41,6 +41,12 @@ public final class ResourceUsage {
                 .reduce(ceiling.getCapacityKw(), Math::max);
     }
 
+    /** Returns the resource's number, from 0, or -1 if it does not exist. */
+    public int findNumber(String resourceId) {
+        ResourceActor resource = resources.find(resourceId);
+        return resource == null ? -1 : resource.getNumber();
+    }
+
     private static long findHoldingsEndMillis(Holdings holdings, long fromMillis) {
         long lowMillis = fromMillis;
         long highMillis = isUsedAfter(holdings, fromMillis) ? Limits.MAX_TIME_MILLIS : fromMillis;

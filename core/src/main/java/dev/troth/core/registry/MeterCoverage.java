@@ -45,16 +45,12 @@ final class MeterCoverage {
         return row.build();
     }
 
-    /** Returns whether the resource has a meter at every instant of {@code window}. */
-    boolean covers(Window window) {
-        int index = findStep(boundsMillis, window.getStartMillis());
-        return index % 2 == 0 && window.getEndMillis() <= boundsMillis[index + 1];
-    }
-
-    /** Returns the first instant of {@code window} without a meter. Requires that there is one. */
-    long findGapMillis(Window window) {
-        int index = findStep(boundsMillis, window.getStartMillis());
-        return index % 2 == 0 ? boundsMillis[index + 1] : window.getStartMillis();
+    /** Returns the longest period around {@code millis} in which the resource always has a meter. It may be empty. */
+    Window findCoveredPeriod(long millis) {
+        int index = findStep(boundsMillis, millis);
+        return index % 2 == 0
+                ? Leases.createPeriod(boundsMillis[index], boundsMillis[index + 1])
+                : Leases.createPeriod(millis, millis);
     }
 
     int getCount(long millis) {

@@ -35,6 +35,7 @@ import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.Mutation;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,10 @@ import org.jspecify.annotations.Nullable;
  * never holds a period that the registrar could lease to another resource, however long either message takes.
  */
 final class OwnedMeters {
+    static final long COVERED = Long.MAX_VALUE;
+    /** The resource has never had a meter. */
+    static final long UNMETERED = Long.MIN_VALUE;
+
     /** Of one resource. A request copies them, at about 10 ns each. */
     private static final int MAX_STEP_COUNT = 20_000;
 
@@ -66,6 +71,9 @@ final class OwnedMeters {
     private final Map<String, MeterCoverage> coverages = new HashMap<>();
 
     private final SortedSet<String> changedIds = new TreeSet<>();
+    /** By resource number, the start and the end of a covered period. This cache spares a pledge the map's six cache misses. */
+    private long[] coveredPeriods = {};
+
     private long coverageBytes;
     private int blockWork;
 
@@ -199,10 +207,25 @@ final class OwnedMeters {
         }
     }
 
-    /** Returns null for a resource that has never had a meter. */
-    @Nullable
-    MeterCoverage findLeasedCoverage(String resourceId) {
-        return coverages.get(resourceId);
+    /** Returns the first instant of {@code window} at which the resource has no meter, or {@link #COVERED} or {@link #UNMETERED}. The resource must exist. */
+    long findGapMillis(String resourceId, Window window) {
+        int offset = 2 * usage.findNumber(resourceId);
+        if (offset < coveredPeriods.length
+                && coveredPeriods[offset] <= window.getStartMillis()
+                && window.getEndMillis() <= coveredPeriods[offset + 1]) {
+            return COVERED;
+        }
+        MeterCoverage coverage = coverages.get(resourceId);
+        if (coverage == null) {
+            return UNMETERED;
+        }
+        Window covered = coverage.findCoveredPeriod(window.getStartMillis());
+        if (offset >= coveredPeriods.length) {
+            coveredPeriods = Arrays.copyOf(coveredPeriods, 2 * offset + 2);
+        }
+        coveredPeriods[offset] = covered.getStartMillis();
+        coveredPeriods[offset + 1] = covered.getEndMillis();
+        return window.getEndMillis() <= covered.getEndMillis() ? COVERED : covered.getEndMillis();
     }
 
     MeterCoverage findCoverage(String resourceId) {
@@ -331,6 +354,10 @@ final class OwnedMeters {
         }
         putCoverage(request.getResource(), findCoverage(request.getResource()).addDeltas(deltasByMillis, nowMillis));
         changedIds.add(request.getResource());
+        int offset = 2 * usage.findNumber(request.getResource());
+        if (offset >= 0 && offset < coveredPeriods.length) {
+            coveredPeriods[offset + 1] = 0;
+        }
     }
 
     /** A row without leases keeps the time of its release, so that it is stored and a repeated release succeeds. */

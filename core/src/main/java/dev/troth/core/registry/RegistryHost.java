@@ -166,14 +166,16 @@ public final class RegistryHost {
         if (isSuspended(homeId) || isSuspended(context.getOrganizationId())) {
             return describeSuspension(isSuspended(homeId) ? homeId : context.getOrganizationId());
         }
-        MeterCoverage coverage = ownedMeters.findLeasedCoverage(resourceId);
-        if (coverage != null && !coverage.covers(window) && !Mutation.METER_LEASE_IGNORED.isActive()) {
-            return "resource " + resourceId + " has no leased meter at "
-                    + Instant.ofEpochMilli(coverage.findGapMillis(window)) + ", which is in the pledge's window";
+        long gapMillis = ownedMeters.findGapMillis(resourceId, window);
+        if (gapMillis != OwnedMeters.COVERED
+                && gapMillis != OwnedMeters.UNMETERED
+                && !Mutation.METER_LEASE_IGNORED.isActive()) {
+            return "resource " + resourceId + " has no leased meter at " + Instant.ofEpochMilli(gapMillis)
+                    + ", which is in the pledge's window";
         }
         MemberRecord home = state.getRecord(homeId);
         // A site recovery that retires the registrar can lose a release, so its leases then prove nothing.
-        boolean isRegistered = coverage != null
+        boolean isRegistered = gapMillis != OwnedMeters.UNMETERED
                 && home.getRegistrarId().equals(state.getRegistrarId())
                 && !context.streams().isRetired(state.getRegistrarId());
         return isRegistered || !requiresRegistration(home, terms)
