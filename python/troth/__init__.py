@@ -1,5 +1,6 @@
 """A client of one Troth organization, and an offline verifier of receipts."""
 
+from . import days
 from .client import Client
 from .device import Device
 from .errors import ApiError, TrothError, UnknownResultError, VerificationError
@@ -19,6 +20,7 @@ __all__ = [
     "TrothError",
     "UnknownResultError",
     "VerificationError",
+    "days",
     "verify_outcome",
     "verify_pledge",
 ]

@@ -62,6 +62,13 @@ class WireMessage:
     def get_messages(self, number: int) -> list["WireMessage"]:
         return [WireMessage(_require_bytes(number, value)) for value in self._fields.get(number, [])]
 
+    def get_packed_uints(self, number: int) -> list[int]:
+        data, offset, values = self.get_bytes(number), 0, []
+        while offset < len(data):
+            value, offset = _read_varint(data, offset)
+            values.append(value)
+        return values
+
     def _get_singular(self, number: int, default: int | bytes) -> int | bytes:
         values = self._fields.get(number, [default])
         if len(values) > 1:

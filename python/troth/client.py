@@ -478,7 +478,7 @@ def _normalize_term(terms: Mapping[str, Any], name: str) -> object:
     if not value:
         return None
     match name:
-        case "agents":
+        case "agents" | "zones":
             return set(value)
         case "schedule":
             return {(_parse_window(step["window"]), step.get("capacity_kw") or 0) for step in value}

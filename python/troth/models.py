@@ -76,6 +76,7 @@ class ResourceTerms(TypedDict, total=False):
     capacity_kw: int
     product: str
     zone: str
+    zones: list[str]
     agents: list[str]
     schedule: list[CapacityStep]
     energy_budgets: list[EnergyBudget]
@@ -101,6 +102,7 @@ class EscrowHolder(TypedDict):
     escrow: NotRequired[Escrow]
     locked: NotRequired[bool]
     committed: NotRequired[bool]
+    group: NotRequired[str]
 
 
 class EnergyBalance(TypedDict):
@@ -124,6 +126,14 @@ class Resource(ResourceTerms):
     meter_count: NotRequired[int]
 
 
+class PledgeGroup(TypedDict):
+    """The pledges of one resource and round with this `name` are alternatives, and must state the same limits."""
+
+    name: str
+    max_count: NotRequired[int]
+    max_kwh: NotRequired[int]
+
+
 class PledgeTerms(TypedDict):
     resource: str
     kw: int
@@ -133,6 +143,8 @@ class PledgeTerms(TypedDict):
     min_kw: NotRequired[int]
     price_per_mwh: NotRequired[int]
     standby: NotRequired[bool]
+    window: NotRequired[Window]
+    group: NotRequired[PledgeGroup]
 
 
 class PledgeRequest(PledgeTerms):
@@ -193,8 +205,56 @@ class Pledge(PledgeTerms, total=False):
     receipt: Receipt
 
 
+class ShortfallPricing(TypedDict):
+    price_per_mwh: int
+    min_total_kw: NotRequired[list[int]]
+
+
+class Intervals(TypedDict):
+    """`duration` is an ISO 8601 duration. Each list has one element for each interval."""
+
+    duration: str
+    target_kw: list[int]
+    max_kw: NotRequired[list[int]]
+    shortfall: NotRequired[ShortfallPricing]
+
+
+class ZoneLimit(TypedDict, total=False):
+    """Has exactly one of `max_kw`, `interval_max_kw` and `resource`."""
+
+    zone: Required[str]
+    max_kw: int
+    interval_max_kw: list[int]
+    resource: str
+
+
+class GapShare(TypedDict):
+    organization: str
+    cost: str
+
+
+class IntervalShortfall(TypedDict):
+    interval_index: int
+    shortfall_kw: int
+
+
+class DayResult(TypedDict, total=False):
+    """Costs are decimal integers, which `days.convert_to_minor_units` converts."""
+
+    cost: Required[str]
+    lower_bound: str
+    gap_shares: list[GapShare]
+    committed_kw: Required[list[int]]
+    shortfalls: list[IntervalShortfall]
+    search_limited: bool
+
+
 class RoundTerms(TypedDict, total=False):
-    target_kw: Required[int]
+    """A request needs `target_kw` or `intervals`. A response always has `target_kw`."""
+
+    target_kw: int
+    intervals: Intervals
+    zone_limits: list[ZoneLimit]
     deadline: Required[str]
     window: Required[Window]
     product: str
@@ -239,6 +299,9 @@ class Round(RoundTerms, total=False):
     rules_version: int
     remaining_kw: int
     assured_kw: int
+    day: DayResult
+    interval_remaining_kw: list[int]
+    interval_assured_kw: list[int]
     unconfirmed_organizations: list[str]
     home_unreachable: bool
     abandoned_by: list[str]

@@ -13,6 +13,7 @@ from .federation import Federation
 from .models import Condition, Pledge, PledgeTerms, Round
 
 _PLEDGE_ANSWER, _OUTCOME, _ABANDONED, _ADMITTED = 3, 7, 80, 83
+_DAY, _PLEDGE_WINDOW, _PLEDGE_GROUP = 60, 60, 61
 _ESCROW_NAMES = {1: "FIRM", 2: "SHARED"}
 _STATUS_NAMES = {3: "FINALIZED", 4: "ABORTED"}
 _ABORT_REASON_NAMES = {1: "TARGET_NOT_MET", 2: "CANCELLED", 3: "EXPIRED"}
@@ -45,13 +46,15 @@ def _verify_answer(federation: Federation, pledge: Pledge, cache: BatchCache | N
 
 
 def verify_outcome(federation: Federation, decided_round: Round) -> None:
-    """Checks that the round's home decided this status, total, abort reason, shortfall and time.
+    """Checks that the round's home decided this status, total, abort reason, shortfall and time, and any `day`.
 
     The check does not cover the round's terms, nor its list of pledges. Raises `VerificationError`.
     """
     proven = _verify_round_message(federation, decided_round, decided_round["id"])
     require(proven.message.has_field(_OUTCOME), "the receipt is not about an outcome")
-    summary = proven.message.get_message(_OUTCOME).get_message(1)
+    outcome = proven.message.get_message(_OUTCOME)
+    require_equal({"day": _decode_day(outcome.get_message(_DAY))}, {"day": decided_round.get("day", {})})
+    summary = outcome.get_message(1)
     decided_at = decided_round.get("decided_at")
     require_equal(
         {
@@ -109,6 +112,7 @@ def verify_admission(federation: Federation, organization_id: str, receipt: Mapp
 def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:
     """Returns every term in the canonical form that a receipt has."""
     min_kw = terms.get("min_kw") or 0
+    window, group = terms.get("window"), terms.get("group")
     return {
         "resource": terms["resource"],
         "kw": terms["kw"],
@@ -118,7 +122,15 @@ def normalize_terms(terms: PledgeTerms) -> dict[str, Any]:
         "min_kw": 0 if min_kw == terms["kw"] else min_kw,
         "price_per_mwh": terms.get("price_per_mwh") or 0,
         "standby": bool(terms.get("standby")),
+        "window": (_parse_time(window["start"]), _parse_time(window["end"])) if window else None,
+        "group": (group["name"], group.get("max_count") or 0, group.get("max_kwh") or 0) if group else None,
     }
+
+
+def _parse_time(text: str) -> datetime:
+    """The API truncates a time to milliseconds."""
+    instant = datetime.fromisoformat(text.upper())
+    return instant.replace(microsecond=instant.microsecond // 1000 * 1000)
 
 
 def _remove_defaults(node: Any) -> Any:
@@ -150,6 +162,31 @@ def _verify_round_message(
     return proven
 
 
+def _decode_day(day: WireMessage) -> dict[str, Any]:
+    """Returns the result as the API prints it, without the fields that are false or empty."""
+    fields = {
+        "cost": day.get_string(1),
+        "lower_bound": day.get_string(2),
+        "gap_shares": [
+            {"organization": share.get_string(1), "cost": share.get_string(2)} for share in day.get_messages(3)
+        ],
+        "committed_kw": day.get_packed_uints(4),
+        "shortfalls": [
+            {"interval_index": short.get_uint(1), "shortfall_kw": short.get_uint(2)} for short in day.get_messages(5)
+        ],
+        "search_limited": day.get_uint(6) != 0,
+    }
+    return {name: value for name, value in fields.items() if value}
+
+
+def _decode_window(window: WireMessage) -> tuple[datetime, datetime]:
+    return _convert_millis(window.get_uint(1)), _convert_millis(window.get_uint(2))
+
+
+def _decode_group(group: WireMessage) -> tuple[str, int, int]:
+    return group.get_string(1), group.get_uint(2), group.get_uint(3)
+
+
 def _decode_terms(terms: WireMessage) -> dict[str, Any]:
     return {
         "resource": terms.get_string(1),
@@ -160,6 +197,8 @@ def _decode_terms(terms: WireMessage) -> dict[str, Any]:
         "min_kw": terms.get_uint(6),
         "price_per_mwh": terms.get_sint(7),
         "standby": terms.get_uint(8) != 0,
+        "window": _decode_window(terms.get_message(_PLEDGE_WINDOW)) if terms.has_field(_PLEDGE_WINDOW) else None,
+        "group": _decode_group(terms.get_message(_PLEDGE_GROUP)) if terms.has_field(_PLEDGE_GROUP) else None,
     }
 
 

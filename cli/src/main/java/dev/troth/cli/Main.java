@@ -15,6 +15,7 @@ import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Reference;
 import dev.troth.cli.common.Text;
 import dev.troth.cli.common.TimeOptions;
+import dev.troth.cli.day.BidCommand;
 import dev.troth.cli.demo.DemoCommand;
 import dev.troth.cli.openadr.OpenAdrCommand;
 import dev.troth.cli.registry.RegistryCommands;
@@ -34,6 +35,7 @@ import dev.troth.cli.round.ShowCommand;
 import dev.troth.cli.round.UpdatesCommand;
 import dev.troth.cli.round.WatchCommand;
 import dev.troth.cli.round.WithdrawCommand;
+import dev.troth.cli.schedule.ScheduleCommand;
 import dev.troth.client.UnimplementedMethodException;
 import dev.troth.client.UnknownResultException;
 import dev.troth.core.rules.UnsupportedRulesException;
@@ -75,7 +77,9 @@ public final class Main {
             ResourceCommand.class,
             MeterCommand.class,
             OpenCommand.class,
+            ScheduleCommand.class,
             PledgeCommand.class,
+            BidCommand.class,
             WithdrawCommand.class,
             CancelCommand.class,
             EndCommand.class,

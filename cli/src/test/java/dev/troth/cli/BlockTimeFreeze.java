@@ -29,8 +29,13 @@ public final class BlockTimeFreeze implements AutoCloseable {
     }
 
     public static BlockTimeFreeze begin(Cluster cluster) {
+        return begin(cluster.getDirectory());
+    }
+
+    /** {@code directory} is that of {@link #createJvmOption}. */
+    static BlockTimeFreeze begin(Path directory) {
         try {
-            return new BlockTimeFreeze(Files.createFile(getFreezeFile(cluster.getDirectory())));
+            return new BlockTimeFreeze(Files.createFile(getFreezeFile(directory)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

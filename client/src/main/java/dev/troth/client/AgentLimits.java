@@ -40,6 +40,7 @@ final class AgentLimits {
     private static boolean changesOtherTerms(ResourceTerms editable, ResourceTerms edited) {
         return !edited.getZone().equals(editable.getZone())
                 || (!edited.getProduct().isEmpty() && !edited.getProduct().equals(editable.getProduct()))
+                || !Set.copyOf(edited.getZonesList()).equals(Set.copyOf(editable.getZonesList()))
                 || !Set.copyOf(edited.getAgentsList()).equals(Set.copyOf(editable.getAgentsList()));
     }
 }

@@ -10,6 +10,7 @@ import dev.troth.proto.ErrorCode;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Federation;
 import dev.troth.proto.Organization;
+import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.Pledge;
 import dev.troth.proto.PledgeAnswer;
@@ -137,12 +138,13 @@ final class ReceiptChecker {
     }
 
     void checkOutcome(String roundId, Round round) {
-        OutcomeSummary certified = round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
-                ? verifyAbandonment(roundId, round.getReceipt())
+        Outcome certified = round.getStatus() == RoundStatus.ROUND_STATUS_ABANDONED
+                ? Outcome.newBuilder()
+                        .setSummary(verifyAbandonment(roundId, round.getReceipt()))
+                        .build()
                 : verifyFromHome(roundId, round.hasReceipt() ? round.getReceipt() : null)
                         .message()
-                        .getOutcome()
-                        .getSummary();
+                        .getOutcome();
         OutcomeSummary reported = OutcomeSummary.newBuilder()
                 .setStatus(round.getStatus())
                 .setCommittedKw(round.getCommittedKw())
@@ -150,7 +152,9 @@ final class ReceiptChecker {
                 .setShortfallKw(round.getShortfallKw())
                 .setDecidedAtMillis(round.getDecidedAtMillis())
                 .build();
-        if (!round.getId().equals(roundId) || !certified.equals(reported)) {
+        if (!round.getId().equals(roundId)
+                || !certified.getSummary().equals(reported)
+                || !certified.getDay().equals(round.getDay())) {
             throw new InvalidReceiptException(roundId, "it does not certify the reported outcome");
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.proto.Abandoned;
 import dev.troth.proto.ApiError;
+import dev.troth.proto.DayResult;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Organization;
 import dev.troth.proto.Outcome;
@@ -90,6 +91,24 @@ class ReceiptCheckerTest {
         assertThatThrownBy(() -> checker.checkOutcome(
                         "org-01:peak", round.setCommittedKw(900).build()))
                 .hasMessageContaining("does not certify the reported outcome");
+    }
+
+    @Test
+    void rejectsADayThatDiffersFromItsReceipt() {
+        var day = DayResult.newBuilder().setCost("90").setLowerBound("80").addCommittedKw(5);
+        var summary = OutcomeSummary.newBuilder().setStatus(RoundStatus.ROUND_STATUS_FINALIZED);
+        Round round = Round.newBuilder()
+                .setId("org-01:peak")
+                .setStatus(RoundStatus.ROUND_STATUS_FINALIZED)
+                .setDay(day)
+                .setReceipt(home.certify(StreamMessage.newBuilder()
+                        .setOutcome(Outcome.newBuilder().setSummary(summary).setDay(day))))
+                .build();
+        checker.checkOutcome("org-01:peak", round);
+
+        assertThat(List.of(round.toBuilder().clearDay(), round.toBuilder().setDay(day.setLowerBound("90"))))
+                .allSatisfy(forged -> assertThatThrownBy(() -> checker.checkOutcome("org-01:peak", forged.build()))
+                        .hasMessageContaining("does not certify the reported outcome"));
     }
 
     @Test

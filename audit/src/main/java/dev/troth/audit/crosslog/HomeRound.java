@@ -5,6 +5,7 @@ import dev.troth.core.actor.EffectResponses;
 import dev.troth.core.rules.AcknowledgementTimeout;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.Disposition;
 import dev.troth.proto.Dispositions;
 import dev.troth.proto.Notice;
@@ -70,7 +71,7 @@ final class HomeRound {
     final NavigableSet<Long> noticeDueHeights = new TreeSet<>();
 
     private final boolean confirmsFirmPledges;
-    private final boolean hasMaxKw;
+    private final boolean hasHardLimit;
     private boolean hasConditionalStandby;
     /** The retained pledges that are not called, released or declined. */
     private final Set<String> callableIds = new HashSet<>();
@@ -83,7 +84,7 @@ final class HomeRound {
 
     HomeRound(RoundOpened opened) {
         confirmsFirmPledges = opened.getTerms().getConfirmFirmPledges();
-        hasMaxKw = opened.getTerms().getMaxKw() != 0;
+        hasHardLimit = opened.getTerms().getMaxKw() != 0 || RoundOptions.needsSolver(opened.getTerms());
         rules = Rules.decode(opened.getRulesVersion());
         audience = opened.getAudienceList();
     }
@@ -97,7 +98,7 @@ final class HomeRound {
         boolean hasStandbySearch = blockRules.has(Feature.STANDBY_SEARCH);
         if (callableIds.isEmpty()
                 || !confirmsFirmPledges
-                || !(hasMaxKw || (hasConditionalStandby && hasStandbySearch))) {
+                || !(hasHardLimit || (hasConditionalStandby && hasStandbySearch))) {
             return false;
         }
         return callableIds.stream()

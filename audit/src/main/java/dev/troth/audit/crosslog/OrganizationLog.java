@@ -40,6 +40,8 @@ public final class OrganizationLog {
         final Window window;
         final long kw;
         final boolean shared;
+        /** The members of a group hold only their worst case together, so one counts only once it is called or retained. */
+        final boolean grouped;
 
         @Nullable
         PledgeResolved resolution;
@@ -68,10 +70,11 @@ public final class OrganizationLog {
 
         LocalPledge(String roundId, Window window, PledgeTerms terms) {
             this.roundId = roundId;
-            this.window = window;
+            this.window = terms.hasWindow() ? terms.getWindow() : window;
+            grouped = terms.hasGroup();
             kw = terms.getKw();
             shared = terms.getEscrow() == Escrow.ESCROW_SHARED;
-            claimedKw = shared ? 0 : kw;
+            claimedKw = shared || grouped ? 0 : kw;
         }
     }
 
@@ -223,8 +226,9 @@ public final class OrganizationLog {
                     "abandoned pledge " + pledgeId + " consumed " + consumedKw + " kW of the " + pledge.claimedKw
                             + " kW that round " + pledge.roundId + " may have committed"));
         }
-        getResource(resourceId).add(pledge.window, consumedKw);
-        getResource(resourceId).markDeclined(pledge.window, consumedKw);
+        long countedKw = pledge.grouped ? Math.min(consumedKw, pledge.claimedKw) : consumedKw;
+        getResource(resourceId).add(pledge.window, countedKw);
+        getResource(resourceId).markDeclined(pledge.window, countedKw);
     }
 
     private void closeRound(String roundId, long height) {
@@ -298,6 +302,9 @@ public final class OrganizationLog {
         } else if (pledge.cancelledHeight == 0) {
             pledge.claimedKw = resolution.getCommittedKw();
             consumeCapacity(pledgeId, resourceId);
+        } else if (pledge.grouped && !wasStandby) {
+            getResource(resourceId).add(pledge.window, resolution.getCommittedKw());
+            getResource(resourceId).markDeclined(pledge.window, resolution.getCommittedKw());
         } else if (usesGrant(pledge) && !wasStandby) {
             consumeDeclined(pledge.roundId, resourceId, isStandby(pledge) ? pledge.kw : resolution.getCommittedKw());
         }

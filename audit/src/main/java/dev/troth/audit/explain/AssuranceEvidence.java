@@ -7,9 +7,12 @@ import dev.troth.core.clearing.Candidate;
 import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.clearing.Selection;
 import dev.troth.core.clearing.Solver;
+import dev.troth.core.day.IntervalSelection;
+import dev.troth.core.day.MarketDay;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WarningUpdates;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.RoundEvent;
@@ -20,13 +23,18 @@ import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 
 /** Derives {@code assured_kw} and the last warning from the log of a round whose rules have them. */
 final class AssuranceEvidence {
     private final List<Candidate> candidates = new ArrayList<>();
 
+    private final List<Offer> offers = new ArrayList<>();
+    private final Map<Integer, Long> endMillisByNumber = new HashMap<>();
     /** The indexes of the pledges whose acknowledgement reached the home before the window's end, and still stands. */
     private final BitSet acknowledged = new BitSet();
 
@@ -41,6 +49,10 @@ final class AssuranceEvidence {
             opened = event.getOpened();
         } else if (event.getOfferAnswered().hasNumber()) {
             Offer offer = event.getOfferAnswered().getOffer();
+            offers.add(offer);
+            endMillisByNumber.put(
+                    event.getOfferAnswered().getNumber(),
+                    RoundOptions.getWindow(opened.getTerms(), offer.getTerms()).getEndMillis());
             candidates.add(new Candidate(
                     Identifiers.join(event.getCause().getSender(), offer.getName()),
                     offer.getTerms(),
@@ -50,10 +62,13 @@ final class AssuranceEvidence {
             acknowledged.set(
                     event.getEffectReported().getNumber() - 1,
                     event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
-                            && timeMillis < opened.getTerms().getWindow().getEndMillis());
+                            && timeMillis
+                                    < endMillisByNumber.getOrDefault(
+                                            event.getEffectReported().getNumber(), 0L));
         } else if (event.hasEffectsAcknowledged()) {
-            boolean isTimely = timeMillis < opened.getTerms().getWindow().getEndMillis();
-            event.getEffectsAcknowledged().getNumbersList().forEach(number -> acknowledged.set(number - 1, isTimely));
+            for (int number : event.getEffectsAcknowledged().getNumbersList()) {
+                acknowledged.set(number - 1, timeMillis < endMillisByNumber.getOrDefault(number, 0L));
+            }
         } else if (event.hasValidityReported()) {
             expired.set(
                     event.getValidityReported().getNumber() - 1,
@@ -71,9 +86,10 @@ final class AssuranceEvidence {
         if (!rules.has(Feature.WARNINGS) || explanation.getOutcome().getStatus() != ROUND_STATUS_FINALIZED) {
             return;
         }
-        Selection selection = Solver.compile(opened.getTerms(), rules, candidates)
-                .restoreSelection(
-                        candidates.size(), index -> getPledge.apply(index + 1).getCommittedKw());
+        IntToLongFunction committedKw = index -> getPledge.apply(index + 1).getCommittedKw();
+        Selection selection = opened.getTerms().hasIntervals()
+                ? new IntervalSelection(MarketDay.fromOffers(opened.getTerms(), offers.stream()), committedKw)
+                : Solver.compile(opened.getTerms(), rules, candidates).restoreSelection(candidates.size(), committedKw);
         // A timeout and a notice are final, although an acknowledgement or a call can follow them.
         for (int index = 0; index < candidates.size(); index++) {
             PledgeExplanation.Builder pledge = getPledge.apply(index + 1);

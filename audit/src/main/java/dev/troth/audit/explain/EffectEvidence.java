@@ -17,6 +17,7 @@ import dev.troth.proto.EffectReport;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.EffectState;
 import dev.troth.proto.PledgeExplanation;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -118,7 +119,7 @@ final class EffectEvidence {
                 event.getActivationApplied().getNumbersList().forEach(number -> {
                     recordDueEffect(number, ownerHeader);
                     // Activated has no time, so only the report that accompanies it shows an expiry.
-                    if (ownerHeader.getTimeMillis() >= windowEndMillis) {
+                    if (ownerHeader.getTimeMillis() >= getEndMillis(number)) {
                         possiblyWithheld.set(number);
                     }
                 });
@@ -215,14 +216,14 @@ final class EffectEvidence {
 
     private void recordApplied(Applied applied, BlockHeader ownerHeader) {
         // An effect expires by the rules of its owner's block, which lie between those of the round and of ownerHeader.
-        boolean mayExpire = applied.getTimeMillis() >= windowEndMillis
-                && getRules(ownerHeader).has(Feature.EFFECT_NOTICES);
+        boolean hasExpiry = getRules(ownerHeader).has(Feature.EFFECT_NOTICES);
         boolean isCertain =
                 roundRules.has(Feature.EFFECT_NOTICES) || ownerHeader.getTimeMillis() == applied.getTimeMillis();
         for (int number : applied.getCommittedList()) {
             if (deferred.get(number)) {
                 continue;
             }
+            boolean mayExpire = hasExpiry && applied.getTimeMillis() >= getEndMillis(number);
             if (mayExpire && declined.get(number) && !roundRules.has(Feature.ANNOUNCED_DECLINES)) {
                 // Such a round takes no decline before its outcome, so the report stands for the expiry.
                 findings.put(number, Finding.EXPIRED);
@@ -232,6 +233,11 @@ final class EffectEvidence {
                 recordDueEffect(number, ownerHeader);
             }
         }
+    }
+
+    private long getEndMillis(int number) {
+        PledgeTerms terms = getPledge.apply(number).getTerms();
+        return terms.hasWindow() ? terms.getWindow().getEndMillis() : windowEndMillis;
     }
 
     private void recordDueEffect(int number, BlockHeader ownerHeader) {

@@ -7,6 +7,7 @@ import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundExplanation;
 import dev.troth.proto.TimelineEntry;
+import dev.troth.proto.Window;
 import dev.troth.protocol.json.Json;
 import dev.troth.protocol.json.Times;
 import java.io.IOException;
@@ -37,9 +38,16 @@ public final class ExplanationCsv {
                 "effect_state",
                 "condition_lost",
                 "complete_before",
-                "warning");
+                "warning",
+                "window_start",
+                "window_end",
+                "group",
+                "day_cause");
         for (PledgeExplanation pledge : explanation.getPledgesList()) {
             PledgeTerms terms = pledge.getTerms();
+            Window window = terms.hasWindow()
+                    ? terms.getWindow()
+                    : explanation.getTerms().getWindow();
             printRow(
                     csv,
                     explanation.getRoundId(),
@@ -59,7 +67,11 @@ public final class ExplanationCsv {
                     formatEnum(pledge.getEffectState()),
                     pledge.getConditionLost(),
                     formatTime(explanation.getCompleteBeforeMillis()),
-                    formatEnum(pledge.getWarning()));
+                    formatEnum(pledge.getWarning()),
+                    formatTime(window.getStartMillis()),
+                    formatTime(window.getEndMillis()),
+                    terms.getGroup().getName(),
+                    pledge.getDayCause());
         }
     }
 

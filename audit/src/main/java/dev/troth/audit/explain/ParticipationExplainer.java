@@ -168,10 +168,14 @@ public final class ParticipationExplainer {
             case PRECOMMIT ->
                 event.getPrecommittedBuilder()
                         .addAllNumbers(message.getPrecommit().getNumbersList());
-            case OUTCOME ->
+            case OUTCOME -> {
                 event.getDecidedBuilder()
                         .setSummary(message.getOutcome().getSummary())
                         .setDispositions(message.getOutcome().getDispositions());
+                if (message.getOutcome().hasDay()) {
+                    event.getDecidedBuilder().setDay(message.getOutcome().getDay());
+                }
+            }
             case ACTIVATE ->
                 event.getActivatedBuilder()
                         .addAllNumbers(message.getActivate().getNumbersList())

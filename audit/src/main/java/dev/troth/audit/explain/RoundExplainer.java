@@ -16,6 +16,7 @@ import dev.troth.audit.AppliedLists;
 import dev.troth.audit.PledgeOutcome;
 import dev.troth.audit.bundle.VerifiedRound;
 import dev.troth.audit.bundle.VerifiedRound.CertifiedEvent;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.ledger.InvariantViolation;
 import dev.troth.proto.Applied;
 import dev.troth.proto.BlockHeader;
@@ -39,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Folds a verified log into one explanation per pledge and one timeline entry per event. */
 public final class RoundExplainer {
@@ -164,6 +166,9 @@ public final class RoundExplainer {
 
     private void applyDecision(RoundDecided decision) {
         explanation.setOutcome(decision.getSummary());
+        if (decision.hasDay()) {
+            explanation.setDay(decision.getDay());
+        }
         explanation.setCancelledBy(decision.getCancelledBy().getSubject());
         for (PledgeOutcome outcome : PledgeOutcome.listAll(decision.getDispositions())) {
             PledgeExplanation.Builder pledge = getPledge(outcome.number()).setDisposition(outcome.disposition());
@@ -175,6 +180,12 @@ public final class RoundExplainer {
     private String describeDisposition(
             PledgeExplanation.Builder pledge, DispositionDetail detail, RoundDecided decision) {
         String falseCondition = detail.getReason().isEmpty() ? "" : ": " + detail.getReason();
+        if (RoundOptions.needsSolver(explanation.getTerms())) {
+            String reason = describeSolvedDisposition(pledge, detail);
+            if (reason != null) {
+                return reason;
+            }
+        }
         return switch (pledge.getDisposition()) {
             case DISPOSITION_COMMITTED ->
                 (pledge.getTerms().hasCondition() ? "its condition held" : "it had no condition")
@@ -206,6 +217,20 @@ public final class RoundExplainer {
                                 : "");
             case DISPOSITION_UNSPECIFIED, DISPOSITION_ABANDONED, UNRECOGNIZED ->
                 throw new InvariantViolation("the verified outcome gives pledge " + pledge.getId() + " no disposition");
+        };
+    }
+
+    /** Returns null if the disposition means the same in a round that a solver does not clear. */
+    private static @Nullable String describeSolvedDisposition(
+            PledgeExplanation.Builder pledge, DispositionDetail detail) {
+        return switch (pledge.getDisposition()) {
+            case DISPOSITION_COMMITTED ->
+                "it is in the selection" + (detail.getCommittedKw() > 0 ? " with a part of its power" : "")
+                        + (pledge.getTerms().hasCondition() ? ", and its condition held" : "");
+            case DISPOSITION_SURPLUS -> "it is not in the selection";
+            case DISPOSITION_STANDBY -> "it is not in the selection, and was retained as standby";
+            case DISPOSITION_UNCONFIRMED -> "the home excluded its organization, which did not answer in time";
+            default -> null;
         };
     }
 

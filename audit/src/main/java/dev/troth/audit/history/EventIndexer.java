@@ -164,6 +164,15 @@ record EventIndexer(Database database, PledgeRows pledges, String organizationId
                         timeMillis,
                         Column.COMMITTED_KW,
                         0L));
+        if (terms.hasWindow()) {
+            pledges.update(
+                    id,
+                    Map.of(
+                            Column.WINDOW_START_MILLIS,
+                            terms.getWindow().getStartMillis(),
+                            Column.WINDOW_END_MILLIS,
+                            terms.getWindow().getEndMillis()));
+        }
     }
 
     private void applyAnswer(String id, PledgeAnswered answer) {

@@ -36,22 +36,19 @@ final class PledgeRows {
         RESPONSE_REASON,
         DECLINE_CAUSE,
         DELIVERED_KWH,
-        DELIVERY_REPORTED_BY;
+        DELIVERY_REPORTED_BY,
+        WINDOW_START_MILLIS,
+        WINDOW_END_MILLIS;
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
         }
     }
 
-    /** The window is the round's, because the events of rules version 1 omit it. */
-    private static final String INSERT = """
-            INSERT INTO pledges (window_start_millis, window_end_millis, %s)
-            VALUES ((SELECT window_start_millis FROM rounds WHERE round_id = ?1),
-              (SELECT window_end_millis FROM rounds WHERE round_id = ?1), %s)""".formatted(
+    private static final String INSERT = "INSERT INTO pledges (%s) VALUES (%s)"
+            .formatted(
                     Arrays.stream(Column.values()).map(Column::getName).collect(joining(", ")),
-                    Arrays.stream(Column.values())
-                            .map(column -> "?" + (indexOf(column) + 1))
-                            .collect(joining(", ")));
+                    Arrays.stream(Column.values()).map(PledgeRows::formatValue).collect(joining(", ")));
 
     private final Database database;
 
@@ -104,6 +101,14 @@ final class PledgeRows {
     void flush() {
         bufferedRowsById.values().forEach(row -> database.execute(INSERT, row));
         bufferedRowsById.clear();
+    }
+
+    /** A pledge without a window of its own has its round's. */
+    private static String formatValue(Column column) {
+        String parameter = "?" + (indexOf(column) + 1);
+        return column == Column.WINDOW_START_MILLIS || column == Column.WINDOW_END_MILLIS
+                ? "coalesce(%s, (SELECT %s FROM rounds WHERE round_id = ?1))".formatted(parameter, column.getName())
+                : parameter;
     }
 
     private static String formatUpdate(List<Column> columns) {

@@ -25,8 +25,7 @@ final class ClosureOutcomes {
             } else if (message.hasClosureEntry() && entry == null) {
                 entry = message.getClosureEntry();
             } else if (message.hasOutcome() && entry != null) {
-                Outcome outcome =
-                        createOutcome(OwnOutcome.fromEntry(message.getOutcome().getSummary(), entry), acceptedNumbers);
+                Outcome outcome = createOutcome(message.getOutcome(), entry, acceptedNumbers);
                 joined.set(
                         index,
                         new VerifiedMessage(
@@ -42,9 +41,10 @@ final class ClosureOutcomes {
     }
 
     /** An entry has no numbers, but its count of dispositions shows whether an acceptance is omitted. */
-    private static Outcome createOutcome(OwnOutcome own, List<Integer> acceptedNumbers) {
-        Outcome.Builder outcome = Outcome.newBuilder()
-                .setSummary(own.summary())
+    private static Outcome createOutcome(Outcome shared, ClosureEntry entry, List<Integer> acceptedNumbers) {
+        OwnOutcome own = OwnOutcome.fromEntry(shared.getSummary(), entry);
+        Outcome.Builder outcome = shared.toBuilder()
+                .clearDispositions()
                 .setHasDeferredEffects(own.hasDeferredEffects())
                 .setLogHash(own.logHash());
         outcome.getDispositionsBuilder().addAllNumbers(acceptedNumbers).addAllDetails(own.details());

@@ -48,6 +48,9 @@ final class BundleText {
                             : ", unconfirmed: " + String.join(", ", explanation.getUnconfirmedOrganizationsList())));
         }
 
+        if (explanation.hasDay()) {
+            DayFindingsText.printResult(explanation, out);
+        }
         Table timeline = new Table(
                 explanation.getParticipantId().isEmpty() ? "EVENT" : "MESSAGE",
                 "TIME",

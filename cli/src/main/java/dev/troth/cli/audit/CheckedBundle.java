@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.troth.audit.bundle.BundleFormat;
 import dev.troth.audit.bundle.BundleVerifier;
 import dev.troth.audit.bundle.VerifiedRound;
+import dev.troth.audit.explain.DayAudit;
 import dev.troth.audit.explain.ParticipationExplainer;
 import dev.troth.audit.explain.RoundExplainer;
 import dev.troth.audit.participant.ParticipantVerifier;
@@ -43,7 +44,7 @@ record CheckedBundle(
                 BundleText.summarize(round),
                 List.of(),
                 List.of(),
-                () -> RoundExplainer.explain(round));
+                () -> DayAudit.addFindings(round, RoundExplainer.explain(round)));
     }
 
     void requireAgreement() throws VerificationException {

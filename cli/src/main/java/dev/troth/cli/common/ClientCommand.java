@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -31,11 +32,15 @@ public abstract class ClientCommand implements Callable<Integer> {
         return null;
     }
 
+    /** Throws a ParameterException for a rule between options that their annotations do not state. */
+    protected void checkUsage(CommandLine commandLine) {}
+
     /** Returns the exit status. */
     protected abstract int execute(TrothClient client) throws Exception;
 
     @Override
     public final Integer call() throws Exception {
+        checkUsage(spec.commandLine());
         Reference subject = getSubject();
         organizationId = connection.getOrganizationId(subject == null ? null : subject.organizationId());
         try (TrothClient client = connection.connect(organizationId)) {

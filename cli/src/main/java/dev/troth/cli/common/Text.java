@@ -4,8 +4,10 @@ import dev.troth.client.UnknownResultException;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
+import dev.troth.proto.ZoneLimit;
 import dev.troth.protocol.json.JsonLayout;
 import dev.troth.protocol.json.Times;
+import java.util.Collections;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
@@ -37,6 +39,14 @@ public final class Text {
                 .add("product " + terms.getProduct())
                 .add("deadline " + Times.formatTime(terms.getDeadlineMillis()))
                 .add("window " + formatWindow(terms.getWindow()));
+        if (terms.hasIntervals()) {
+            text.add(terms.getIntervals().getTargetKwCount() + " intervals of "
+                    + Times.formatDuration(terms.getIntervals().getDurationMillis()));
+        }
+        if (terms.getIntervals().hasShortfall()) {
+            text.add("shortfall price " + terms.getIntervals().getShortfall().getPricePerMwh());
+        }
+        terms.getZoneLimitsList().forEach(limit -> text.add(formatZoneLimit(limit)));
         if (terms.getCapKw() > 0) {
             text.add("cap " + Quantities.formatPower(terms.getCapKw()));
         }
@@ -65,6 +75,18 @@ public final class Text {
             text.add("audience " + String.join(" ", terms.getAudienceList()));
         }
         return sanitize(text.toString());
+    }
+
+    private static String formatZoneLimit(ZoneLimit limit) {
+        String prefix = "zone " + limit.getZone() + " at most ";
+        if (limit.getIntervalMaxKwCount() > 0) {
+            return prefix + Quantities.formatPower(Collections.min(limit.getIntervalMaxKwList())) + " to "
+                    + Quantities.formatPower(Collections.max(limit.getIntervalMaxKwList()));
+        }
+        return prefix
+                + (limit.hasMaxKw()
+                        ? Quantities.formatPower(limit.getMaxKw())
+                        : "what " + limit.getResource() + " is called for");
     }
 
     public static String formatUnknownResult(UnknownResultException exception) {

@@ -11,8 +11,10 @@ import java.time.LocalTime;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
 /** Resolves time arguments to instants. The host's own time zone is never used: it may not be the grid's. */
 public final class TimeOptions {
     private static final Pattern MONTH = Pattern.compile("\\d{4}-(0[1-9]|1[0-2])");
+    private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d|tomorrow");
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d:\\d\\d(:\\d\\d)?");
     private static final Pattern LOCAL_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d[T ])?" + TIME_OF_DAY);
 
@@ -57,6 +60,10 @@ public final class TimeOptions {
         return resolveMillis(option, text, now);
     }
 
+    public @Nullable ZoneId findZone() {
+        return zone;
+    }
+
     public boolean isPast(long timeMillis) {
         return timeMillis < now.toEpochMilli();
     }
@@ -78,13 +85,36 @@ public final class TimeOptions {
         }
     }
 
-    /** Resolves {@code START/END} or {@code START/DURATION}. As in ISO 8601, an END without a date has START's. */
+    /** Resolves {@code START/END} or {@code START/DURATION}. As in ISO 8601, an END without a date has START's. A date alone, or {@code tomorrow}, is that whole local day. */
     public Window resolveWindow(String option, String text) {
+        return resolveWindow(option, text, now);
+    }
+
+    /** As {@link #resolveWindow}, but a START without a date is the first such time in {@code enclosing}. */
+    public Window resolveWindowWithin(String option, String text, Supplier<Window> enclosing) {
+        String start = text.split("/", -1)[0];
+        if (zone == null || !TIME_OF_DAY.matcher(start).matches()) {
+            return resolveWindow(option, text);
+        }
+        ZonedDateTime first =
+                Instant.ofEpochMilli(enclosing.get().getStartMillis()).atZone(zone);
+        boolean isOnNextDay = resolveMillis(option, start, first.toInstant())
+                < first.toInstant().toEpochMilli();
+        return resolveWindow(option, text, first.plusDays(isOnNextDay ? 1 : 0).toInstant());
+    }
+
+    private Window resolveWindow(String option, String text, Instant dateReference) {
+        if (DATE.matcher(text).matches()) {
+            return Window.newBuilder()
+                    .setStartMillis(resolveStartOfDay(option, text, 0))
+                    .setEndMillis(resolveStartOfDay(option, text, 1))
+                    .build();
+        }
         String[] parts = text.split("/", -1);
         if (parts.length != 2) {
             throw InputErrors.createMismatch(option, "START/END or START/DURATION, such as +10m/1h", text);
         }
-        long startMillis = resolveMillis(option, parts[0]);
+        long startMillis = resolveMillis(option, parts[0], dateReference);
         boolean endIsTime = parts[1].startsWith("+") || parts[1].contains(":");
         if (zone != null
                 && LOCAL_TIME.matcher(parts[1]).matches()
@@ -115,7 +145,7 @@ public final class TimeOptions {
         // The replica refuses an END that is not after START, with an error that names that cause.
         if (window.getStartMillis() < window.getEndMillis()
                 && window.getEndMillis() <= now.toEpochMilli()
-                && TIME_OF_DAY.matcher(text.substring(0, text.indexOf('/'))).matches()) {
+                && TIME_OF_DAY.matcher(text.split("/", -1)[0]).matches()) {
             throw InputErrors.create(
                     "%s=%s is %s, which has ended; a time without a date is today, so give START's date"
                             .formatted(option, text, Text.formatWindow(window)));
@@ -138,10 +168,32 @@ public final class TimeOptions {
                 .build();
     }
 
+    private long resolveStartOfDay(String option, String date, int dayOffset) {
+        if (zone == null) {
+            throw InputErrors.create(option + "=" + date + " needs --time-zone, such as Europe/Paris or UTC");
+        }
+        try {
+            return (date.equals("tomorrow") ? LocalDate.ofInstant(now, zone).plusDays(1) : LocalDate.parse(date))
+                    .plusDays(dayOffset)
+                    .atStartOfDay(zone)
+                    .toInstant()
+                    .toEpochMilli();
+        } catch (DateTimeParseException e) {
+            throw InputErrors.create(option + ": " + e.getMessage());
+        }
+    }
+
     private long resolveLocal(String option, String text, Instant dateReference) {
         if (zone == null) {
             throw InputErrors.create(
                     option + "=" + text + " has no offset; add one, or give --time-zone, such as Europe/Paris");
+        }
+        if (text.equals("24:00")) {
+            return LocalDate.ofInstant(dateReference, zone)
+                    .plusDays(1)
+                    .atStartOfDay(zone)
+                    .toInstant()
+                    .toEpochMilli();
         }
         LocalDateTime local = text.contains("-")
                 ? LocalDateTime.parse(text.replace(' ', 'T'))

@@ -4,6 +4,7 @@ import static dev.troth.cli.common.Quantities.formatPower;
 import static dev.troth.client.TrothClient.await;
 import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
+import dev.troth.cli.day.DayText;
 import dev.troth.cli.round.RoundText;
 import dev.troth.client.TrothClient;
 import dev.troth.grid.GridData;
@@ -33,8 +34,11 @@ import dev.troth.proto.SubmitPledgeRequest;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,7 +46,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the demo's scenarios through the SDK, and fails if a result is not the one that the narration promises. */
@@ -87,6 +93,7 @@ final class Demo implements AutoCloseable {
         runAbortedRound();
         runCompetingRounds();
         runTrip();
+        runDay();
     }
 
     private void registerResources() {
@@ -188,6 +195,40 @@ final class Demo implements AutoCloseable {
         out.printf("   %s remain, and every condition still holds.%n", formatPower(targetKw));
     }
 
+    private void runDay() {
+        printHeading("5. One round clears a day. A battery offers any 2 hours, and a factory any run of 3.");
+        var day = new DemoDay(organizationIds, LocalDate.now(ZoneOffset.UTC).plusDays(2));
+        awaitAll(day.getResourcesById().entrySet().stream()
+                .map(resource -> getClient(resource.getKey())
+                        .putResource(PutResourceRequest.newBuilder()
+                                .setName(Identifiers.getName(resource.getKey()))
+                                .setTerms(resource.getValue())
+                                .build())));
+        String roundId = openRound(
+                organizationIds.getFirst(),
+                "day-ahead",
+                day.getTerms().toBuilder()
+                        .setDeadlineMillis(Instant.now().plus(pledgingPeriod).toEpochMilli())
+                        .build());
+        submitPledges(roundId, day.getPledges());
+        Round round = printOutcomes(roundId);
+        require(round.hasDay(), roundId + " did not finalize");
+        var text = new StringWriter();
+        DayText.printDay(round, new PrintWriter(text));
+        out.print(text.toString().indent(3));
+        Set<Integer> batteryHours = day.listCommittedKw(round, "battery").keySet();
+        Set<Integer> factoryHours = day.listCommittedKw(round, "factory").keySet();
+        long lineKw = Collections.max(day.listCommittedKw(round, "hydro").values());
+        require(
+                batteryHours.size() == 2 && factoryHours.size() == DemoDay.FACTORY_RUN_HOURS,
+                "a group has other hours than it offered");
+        require(lineKw <= DemoDay.LINE_KW, "the line carries " + formatPower(lineKw));
+        out.printf(
+                "   The battery delivers in the hours %s. The factory runs in the hours %s.%n",
+                batteryHours, factoryHours);
+        out.printf("   The cheapest plant offered 80 MW, and its line carries at most %s.%n", formatPower(lineKw));
+    }
+
     private CompletableFuture<Resource> createResource(GridResource resource) {
         return getClient(resource.getId())
                 .putResource(PutResourceRequest.newBuilder()
@@ -223,12 +264,14 @@ final class Demo implements AutoCloseable {
 
     private void submitPledges(String roundId, List<PledgeTerms> terms) {
         String prefix = roundId.replace(':', '.') + ".";
-        List<Pledge> accepted = awaitAll(terms.stream()
-                .map(pledge -> getClient(pledge.getResource())
+        List<Pledge> accepted = awaitAll(IntStream.range(0, terms.size())
+                .mapToObj(index -> getClient(terms.get(index).getResource())
                         .submitPledge(SubmitPledgeRequest.newBuilder()
                                 .setRoundId(roundId)
-                                .setName(prefix + Identifiers.getName(pledge.getResource()))
-                                .setTerms(pledge)
+                                .setName(prefix
+                                        + Identifiers.getName(terms.get(index).getResource())
+                                        + (terms.get(index).hasWindow() ? "." + index : ""))
+                                .setTerms(terms.get(index))
                                 .build())));
         require(
                 accepted.stream().allMatch(pledge -> pledge.getStatus() == PledgeStatus.PLEDGE_STATUS_ACCEPTED),

@@ -1,6 +1,7 @@
 package dev.troth.cli.demo;
 
 import dev.troth.cli.common.ExitStatus;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** {@code troth demo}. */
-@Command(name = "demo", description = "Start 3 organizations of 3 processes, clear four scenarios, and clean up.")
+@Command(name = "demo", description = "Start 3 organizations of 3 processes, clear five scenarios, and clean up.")
 public final class DemoCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -21,7 +22,8 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         out.println("Starting 3 organizations of 3 replicas, each a process with its own keys, ports and disk.");
-        try (var temporary = TemporaryCluster.create(new ClusterSpec(3, List.of(3)))) {
+        // A market day needs rules version 6.
+        try (var temporary = TemporaryCluster.create(new ClusterSpec(3, List.of(3)).withRules(Rules.NEWEST))) {
             temporary.getCluster().start();
             try (var demo = new Demo(temporary.getCluster(), out)) {
                 demo.run();

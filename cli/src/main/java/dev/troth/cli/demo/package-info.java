@@ -1,2 +1,2 @@
-/** A guided run of three rounds on a temporary federation. */
+/** A guided run of five scenarios on a temporary federation. */
 package dev.troth.cli.demo;

@@ -5,6 +5,7 @@ import static dev.troth.client.TrothClient.await;
 import dev.troth.cli.common.ClientCommand;
 import dev.troth.cli.common.ExitStatus;
 import dev.troth.cli.common.Text;
+import dev.troth.cli.sheet.SheetTable;
 import dev.troth.client.TrothClient;
 import dev.troth.client.UnknownResultException;
 import dev.troth.proto.CheckResourceResponse;
@@ -47,7 +48,7 @@ final class ImportCommand extends ClientCommand {
 
     @Parameters(
             paramLabel = "FILE",
-            description = "Columns: name, capacity_kw; optionally zone, product, agents, meter_ids.")
+            description = "Columns: name, capacity_kw; optionally zone, zones, product, agents, meter_ids.")
     Path file = Path.of("");
 
     @Option(
@@ -106,7 +107,7 @@ final class ImportCommand extends ClientCommand {
         }
         List<CheckResourceResponse> estimates = checkResources(client, changes, errors);
         if (!errors.isEmpty()) {
-            throw new IllegalArgumentException(ResourceSheet.describeErrors(file.toString(), errors));
+            throw new IllegalArgumentException(SheetTable.describeErrors(file.toString(), errors));
         }
         requireMemory(estimates);
         if (dryRun) {
@@ -148,7 +149,7 @@ final class ImportCommand extends ClientCommand {
             }
         }
         if (!errors.isEmpty()) {
-            throw new IllegalArgumentException(ResourceSheet.describeErrors(file.toString(), errors)
+            throw new IllegalArgumentException(SheetTable.describeErrors(file.toString(), errors)
                     + (errors.size() < meteredRows.size() ? "\nThe meters of the other rows stay leased." : ""));
         }
     }

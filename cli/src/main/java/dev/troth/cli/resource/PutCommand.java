@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
 final class PutCommand extends ResourceCommand.SingleResourceCommand {
     enum OptionalTerm {
         ZONE,
+        ZONES,
         AGENTS,
         STEPS,
         BUDGETS
@@ -61,6 +62,13 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
     @Nullable
     String zone;
 
+    @Option(
+            names = "--zones",
+            paramLabel = "NAME",
+            split = ",",
+            description = "All further zones whose limits count it, such as lines.")
+    List<String> zones = new ArrayList<>();
+
     @Option(names = "--agent", paramLabel = "NAME", split = ",", description = "All the agents that may pledge it.")
     List<String> agents = new ArrayList<>();
 
@@ -78,7 +86,11 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
             description = "The energy available during a period, such as +0s/1d=80MWh. Replaces all earlier budgets.")
     List<Assignment> energyBudgets = new ArrayList<>();
 
-    @Option(names = "--clear", paramLabel = "zone|agents|steps|budgets", split = ",", description = "Terms to remove.")
+    @Option(
+            names = "--clear",
+            paramLabel = "zone|zones|agents|steps|budgets",
+            split = ",",
+            description = "Terms to remove.")
     List<OptionalTerm> clearedTerms = new ArrayList<>();
 
     @Option(
@@ -175,6 +187,9 @@ final class PutCommand extends ResourceCommand.SingleResourceCommand {
         }
         if (zone != null || clearedTerms.contains(OptionalTerm.ZONE)) {
             terms.setZone(zone == null ? "" : zone);
+        }
+        if (!zones.isEmpty() || clearedTerms.contains(OptionalTerm.ZONES)) {
+            terms.clearZones().addAllZones(zones);
         }
         if (!agents.isEmpty() || clearedTerms.contains(OptionalTerm.AGENTS)) {
             terms.clearAgents().addAllAgents(agents);

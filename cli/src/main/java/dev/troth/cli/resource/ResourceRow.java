@@ -12,6 +12,7 @@ record ResourceRow(
         @Nullable String product,
         @Nullable String zone,
         @Nullable List<String> agents,
+        @Nullable List<String> zones,
         List<String> meterIds) {
     ResourceRow(
             String name,
@@ -19,7 +20,7 @@ record ResourceRow(
             @Nullable String product,
             @Nullable String zone,
             @Nullable List<String> agents) {
-        this(name, capacityKw, product, zone, agents, List.of());
+        this(name, capacityKw, product, zone, agents, null, List.of());
     }
 
     /** What an empty cell does to a term that is set. */
@@ -51,6 +52,9 @@ record ResourceRow(
         }
         if (agents != null && (emptyCellClears || !agents.isEmpty())) {
             terms.clearAgents().addAllAgents(agents);
+        }
+        if (zones != null && (emptyCellClears || !zones.isEmpty())) {
+            terms.clearZones().addAllZones(zones);
         }
         return Defaults.apply(terms.build());
     }

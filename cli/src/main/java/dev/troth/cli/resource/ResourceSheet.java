@@ -1,14 +1,12 @@
 package dev.troth.cli.resource;
 
-import dev.troth.cli.common.Text;
 import dev.troth.cli.resource.SheetHeader.Column;
+import dev.troth.cli.sheet.SheetNumbers;
+import dev.troth.cli.sheet.SheetTable;
 import dev.troth.core.validation.Defaults;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.InputErrors;
-import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param notes what was left out, for the operator to check
  */
 record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
-    private static final int MAX_REPORTED_ERROR_COUNT = 10;
     private static final int MW_TO_KW_DIGITS = 3;
     private static final Pattern SUM_NAME = Pattern.compile(
             "(sub|sous|grand)?total[set]?|(sub|eind)?totaal|(del|total)?sum(ma)?|(zwischen|gesamt)?summe"
@@ -46,28 +42,14 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             "is a header with other columns or another unit than the first; import each table separately";
 
     static ResourceSheet read(Path file, String organizationId, @Nullable Character decimalMark) {
-        try {
-            // Bytes that are not UTF-8 are harmless in an ignored cell, and make any other cell invalid.
-            String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-            return parse(file.toString(), text, organizationId, decimalMark);
-        } catch (IOException e) {
-            throw InputErrors.createUnreadable(file, e);
-        }
+        return parse(file.toString(), SheetTable.readText(file), organizationId, decimalMark);
     }
 
     static ResourceSheet parse(String fileName, String text, String organizationId, @Nullable Character decimalMark) {
-        SheetTable table = SheetTable.parse(fileName, text.replace("\uFEFF", ""));
+        SheetTable table = SheetTable.parse(
+                fileName, text, SheetHeader::isHeader, "the columns name and capacity_kw (or capacity_mw)");
         boolean hasUndecodedBytes = text.contains("\uFFFD") || text.contains("\0");
         return new RowParser(fileName, organizationId, decimalMark).parseTable(table, hasUndecodedBytes);
-    }
-
-    /** Returns the message for a file that is refused whole. */
-    static String describeErrors(String fileName, List<String> errors) {
-        return "nothing was imported from " + fileName + "; invalid rows: " + errors.size()
-                + errors.stream()
-                        .limit(MAX_REPORTED_ERROR_COUNT)
-                        .map(error -> "\n  " + Text.sanitize(error))
-                        .collect(Collectors.joining());
     }
 
     private static final class RowParser {
@@ -101,14 +83,14 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
             for (int index = 0; index < table.rows().size(); index++) {
                 try {
-                    parseRow(header, table.rows().get(index), table.separator());
+                    parseRow(header, table.rows().get(index), table);
                     refuseSumOfAdjacentRows(header, table.rows(), index);
                 } catch (IllegalArgumentException e) {
-                    errors.add("row " + (table.rowsAboveHeader().size() + index + 2) + ": " + e.getMessage());
+                    errors.add("row " + table.getRowNumber(index) + ": " + e.getMessage());
                 }
             }
             if (!errors.isEmpty()) {
-                throw new IllegalArgumentException(describeErrors(fileName, errors)
+                throw new IllegalArgumentException(SheetTable.describeErrors(fileName, errors)
                         + (hasUndecodedBytes ? "\nThe file is not in UTF-8; save the sheet as CSV in UTF-8" : ""));
             }
             if (rows.isEmpty()) {
@@ -138,7 +120,7 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
 
         private void refuseSumOfAdjacentRows(SheetHeader header, List<List<String>> tableRows, int index) {
             String name = Objects.requireNonNull(header.findCell(tableRows.get(index), Column.NAME));
-            if (!AMBIGUOUS_SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
+            if (!AMBIGUOUS_SUM_NAME.matcher(SheetTable.normalize(name)).matches()) {
                 return;
             }
             BigDecimal capacity = readCapacityOrZero(header, tableRows.get(index));
@@ -161,7 +143,7 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             return readings.isEmpty() ? BigDecimal.ZERO : readings.getFirst();
         }
 
-        private void parseRow(SheetHeader header, List<String> cells, char separator) {
+        private void parseRow(SheetHeader header, List<String> cells, SheetTable table) {
             if (cells.stream().allMatch(String::isEmpty)) {
                 return;
             }
@@ -173,14 +155,11 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             }
             // A header with unknown titles would otherwise be skipped as a row of another organization.
             if (POWER_TITLE
-                    .matcher(SheetHeader.normalize(header.getCapacityCell(cells)))
+                    .matcher(SheetTable.normalize(header.getCapacityCell(cells)))
                     .matches()) {
                 throw new IllegalArgumentException(SECOND_HEADER_ERROR);
             }
-            header.requireAligned(cells);
-            if (separator == ',') {
-                header.requireNoSplitNumber(cells);
-            }
+            header.requireUnshifted(table, cells);
             String name = Objects.requireNonNull(header.findCell(cells, Column.NAME));
             String owner = resolveOwner(header, cells);
             if (Identifiers.isValidId(name)) {
@@ -190,7 +169,7 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
                             "name '" + name + "' contradicts organization " + InputErrors.quote(ownerCell));
                 }
                 name = Identifiers.getName(name);
-            } else if (SUM_NAME.matcher(SheetHeader.normalize(name)).matches()) {
+            } else if (SUM_NAME.matcher(SheetTable.normalize(name)).matches()) {
                 throw new IllegalArgumentException("'" + name
                         + "' is a sum, not a resource; delete the row, or write the name as ORGANIZATION:" + name);
             }
@@ -204,12 +183,14 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
             String product = requireOptionalName("product", header.findCell(cells, Column.PRODUCT));
             refuseMisspelling("product", Objects.requireNonNullElse(product, ""), Defaults.PRODUCT);
             String agents = header.findCell(cells, Column.AGENTS);
+            String zones = header.findCell(cells, Column.ZONES);
             var row = new ResourceRow(
                     name,
                     parseCapacityKw(header, cells),
                     product,
                     requireOptionalName("zone", header.findCell(cells, Column.ZONE)),
                     agents == null ? null : parseNames("agent", agents),
+                    zones == null ? null : parseNames("zone", zones),
                     parseMeterIds(name, Objects.requireNonNullElse(header.findCell(cells, Column.METER_IDS), "")));
             ResourceRow earlier = rows.putIfAbsent(name, row);
             if (earlier != null && !earlier.equals(row)) {
@@ -226,23 +207,13 @@ record ResourceSheet(List<ResourceRow> rows, List<String> notes) {
         }
 
         private long parseCapacityKw(SheetHeader header, List<String> cells) {
-            boolean inMw = header.has(Column.CAPACITY_MW);
-            String cell = header.getCapacityCell(cells);
-            try {
-                return SheetNumbers.removeFloatResidue(
-                                SheetNumbers.parse(cell, decimalMark).movePointRight(inMw ? MW_TO_KW_DIGITS : 0))
-                        .longValueExact();
-            } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException("capacity " + InputErrors.quote(cell) + " " + e.getMessage(), e);
-            } catch (ArithmeticException e) {
-                throw new IllegalArgumentException(
-                        "capacity " + InputErrors.quote(cell) + " is not a whole number of kW that fits 64 bits", e);
-            }
+            int exponent = header.has(Column.CAPACITY_MW) ? MW_TO_KW_DIGITS : 0;
+            return SheetNumbers.parseWhole("capacity", header.getCapacityCell(cells), decimalMark, exponent, "kW");
         }
 
         /** A near miss is a valid name, so it would skip the row, or make the resource count toward no round's total. */
         private static void refuseMisspelling(String column, String cell, String expected) {
-            if (!cell.equals(expected) && SheetHeader.normalize(cell).equals(SheetHeader.normalize(expected))) {
+            if (!cell.equals(expected) && SheetTable.normalize(cell).equals(SheetTable.normalize(expected))) {
                 throw new IllegalArgumentException(column + " '" + cell + "' must be spelled " + expected);
             }
         }

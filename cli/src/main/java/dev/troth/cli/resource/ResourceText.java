@@ -34,7 +34,8 @@ final class ResourceText {
                                             + formatPower(resource.getCeiling().getCapacityKw()) + ")"
                                     : ""),
                     terms.getProduct(),
-                    terms.getZone(),
+                    terms.getZone()
+                            + (terms.getZonesCount() == 0 ? "" : " (" + String.join(",", terms.getZonesList()) + ")"),
                     String.join(",", terms.getAgentsList()));
         }
         table.print(out);
@@ -103,7 +104,7 @@ final class ResourceText {
         for (EscrowHolder holder : holders) {
             table.addRow(
                     holder.getRoundId(),
-                    holder.getPledgeId(),
+                    holder.getPledgeId() + (holder.getGroup().isEmpty() ? "" : " (group " + holder.getGroup() + ")"),
                     formatPower(holder.getKw()),
                     formatEnum(holder.getEscrow()),
                     holder.getCommitted() ? "committed" : holder.getLocked() ? "locked" : "pledged",

@@ -1,11 +1,10 @@
 package dev.troth.cli.resource;
 
-import dev.troth.protocol.json.InputErrors;
+import dev.troth.cli.sheet.SheetTable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +25,7 @@ final class SheetHeader {
         CAPACITY_MW("capacitymw"),
         PRODUCT("product"),
         ZONE("zone"),
+        ZONES("zones", "furtherzones"),
         AGENTS("agents", "agent"),
         METER_IDS("meterids", "meterid");
 
@@ -37,7 +37,7 @@ final class SheetHeader {
         }
 
         static Optional<Column> find(String title) {
-            String spelling = normalize(title);
+            String spelling = SheetTable.normalize(title);
             return Arrays.stream(values())
                     .filter(column -> column.spellings.contains(spelling))
                     .filter(_ -> !OTHER_QUANTITY.matcher(title).find())
@@ -62,11 +62,6 @@ final class SheetHeader {
         if (has(Column.CAPACITY_KW) && has(Column.CAPACITY_MW)) {
             throw new IllegalArgumentException("the header has both capacity_kw and capacity_mw; remove one");
         }
-    }
-
-    /** Drops case, spaces and punctuation, so that "Capacity (kW)" equals "capacity_kw". */
-    static String normalize(String text) {
-        return text.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
     }
 
     static boolean isHeader(List<String> cells) {
@@ -108,41 +103,13 @@ final class SheetHeader {
         return has(Column.CAPACITY_MW) ? Column.CAPACITY_MW : Column.CAPACITY_KW;
     }
 
-    /** A cell beyond the last title, even an empty one, can mean that a separator inside a cell has shifted the row. */
-    void requireAligned(List<String> cells) {
-        if (cells.stream().skip(countTitledColumns()).anyMatch(cell -> !cell.isEmpty())
-                || cells.size() > titles.size()) {
-            throw new IllegalArgumentException("has %d cells, but the header has %d; quote cells that hold a separator"
-                    .formatted(cells.size(), countTitledColumns()));
-        }
-    }
-
-    /** A row may omit its last cells, unless a comma between two digits may have shifted a known column. */
-    void requireNoSplitNumber(List<String> cells) {
-        int lastIndex = Math.min(Collections.max(indexes.values()), cells.size() - 2);
-        for (int index = 0; index <= lastIndex && cells.size() < countTitledColumns(); index++) {
-            boolean mayBeNumeric = Column.find(titles.get(index))
-                    .map(getCapacityColumn()::equals)
-                    .orElse(true);
-            // A cell that has a comma was quoted.
-            if (mayBeNumeric
-                    && cells.get(index).matches("[^,]*[0-9]")
-                    && cells.get(index + 1).matches("[0-9][^,]*")) {
-                throw new IllegalArgumentException(("has %d of the header's %d cells, so %s could be one number;"
-                                + " quote it, or add the missing cells")
-                        .formatted(
-                                cells.size(),
-                                countTitledColumns(),
-                                InputErrors.quote(cells.get(index) + "," + cells.get(index + 1))));
-            }
-        }
-    }
-
-    private int countTitledColumns() {
-        int count = titles.size();
-        while (titles.get(count - 1).isEmpty()) {
-            count--;
-        }
-        return count;
+    void requireUnshifted(SheetTable table, List<String> cells) {
+        table.requireAligned(cells);
+        table.requireNoSplitNumber(
+                cells,
+                Collections.max(indexes.values()),
+                index -> Column.find(titles.get(index))
+                        .map(getCapacityColumn()::equals)
+                        .orElse(true));
     }
 }

@@ -5,7 +5,9 @@ import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.EmptyValues;
 import dev.troth.cli.common.Quantities;
+import dev.troth.cli.common.Text;
 import dev.troth.cli.common.TimeOptions;
+import dev.troth.cli.day.IntervalOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.OpenRoundRequest;
 import dev.troth.proto.RoundTerms;
@@ -14,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code troth open}. */
 @Command(name = "open", description = "Open a round.")
@@ -24,10 +28,10 @@ public final class OpenCommand extends RoundCommand {
     @Option(
             names = "--target",
             paramLabel = "POWER",
-            required = true,
             converter = Quantities.PowerConverter.class,
-            description = "The total needed, such as 800MW.")
-    long targetKw;
+            description = "The total needed, such as 800MW. Required without --targets.")
+    @Nullable
+    Long targetKw;
 
     @Option(names = "--deadline", paramLabel = "TIME", required = true, description = "When pledging ends.")
     String deadline = "";
@@ -36,7 +40,8 @@ public final class OpenCommand extends RoundCommand {
             names = "--window",
             paramLabel = "START/END",
             required = true,
-            description = "The delivery window. END is a time or a duration: +10m/1h.")
+            description =
+                    "The delivery window. END is a time or a duration: +10m/1h. A date alone, or tomorrow, is that local day.")
     String window = "";
 
     @Option(
@@ -116,12 +121,22 @@ public final class OpenCommand extends RoundCommand {
     Boolean registeredOnly;
 
     @Mixin
+    IntervalOptions intervals = new IntervalOptions();
+
+    @Mixin
     TimeOptions times = new TimeOptions();
+
+    @Override
+    protected void checkUsage(CommandLine commandLine) {
+        if (targetKw == null && !intervals.hasTargetsFile()) {
+            throw new ParameterException(commandLine, "Missing required option: '--target=POWER' or '--targets=FILE'");
+        }
+    }
 
     @Override
     protected int execute(TrothClient client) {
         var terms = RoundTerms.newBuilder()
-                .setTargetKw(targetKw)
+                .setTargetKw(targetKw == null ? 0 : targetKw)
                 .setDeadlineMillis(times.resolveMillis("--deadline", deadline))
                 .setWindow(times.resolveWindow("--window", window))
                 .setProduct(product)
@@ -143,12 +158,14 @@ public final class OpenCommand extends RoundCommand {
             terms.setDecideByMillis(times.resolveMillis("--decide-by", decideBy));
         }
         if (capKw != null) {
-            if (capKw < targetKw) {
+            if (capKw < terms.getTargetKw()) {
                 // The API would read a cap of 0 as no cap.
-                throw InputErrors.create("--cap=" + formatPower(capKw) + " is below --target=" + formatPower(targetKw));
+                throw InputErrors.create(
+                        "--cap=" + formatPower(capKw) + " is below --target=" + formatPower(terms.getTargetKw()));
             }
             terms.setCapKw(capKw);
         }
+        intervals.applyTo(terms, times.findZone()).forEach(note -> getErr().println("troth: " + Text.sanitize(note)));
         return printRound(await(client.openRound(OpenRoundRequest.newBuilder()
                 .setName(resolveOwnName(round))
                 .setTerms(terms)

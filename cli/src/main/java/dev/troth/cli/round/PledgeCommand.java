@@ -4,10 +4,16 @@ import static dev.troth.client.TrothClient.await;
 
 import dev.troth.cli.common.Quantities;
 import dev.troth.cli.common.Reference;
+import dev.troth.cli.day.PledgeSubmission;
+import dev.troth.cli.day.WindowOptions;
 import dev.troth.client.TrothClient;
 import dev.troth.proto.Escrow;
+import dev.troth.proto.GetRoundRequest;
 import dev.troth.proto.PledgeTerms;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.SubmitPledgeRequest;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,17 +48,20 @@ public final class PledgeCommand extends RoundCommand {
             names = "--min-power",
             paramLabel = "POWER",
             converter = Quantities.PositivePowerConverter.class,
-            description = "In a capped round, the least that may be called. Default: all of it.")
+            description = "In a capped round or a market day, the least that may be called. Default: all of it.")
     long minKw;
 
     @Option(
             names = "--price-per-mwh",
             paramLabel = "INTEGER",
-            description = "In a capped round, the merit-order price in minor currency units.")
+            description = "In a capped round or a market day, the price in minor currency units.")
     long pricePerMwh;
 
     @Option(names = "--standby", description = "If the cap leaves it out, let the round hold it and call it later.")
     boolean standby;
+
+    @Mixin
+    WindowOptions windows = new WindowOptions();
 
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
@@ -73,10 +82,22 @@ public final class PledgeCommand extends RoundCommand {
                 .setStandby(standby)
                 .setPricePerMwh(pricePerMwh);
         conditions.buildCondition(getOrganizationId()).ifPresent(terms::setCondition);
-        return printPledge(await(client.submitPledge(SubmitPledgeRequest.newBuilder()
+        Supplier<RoundTerms> roundTerms = () -> await(client.getRound(GetRoundRequest.newBuilder()
+                        .setRoundId(resolveId(round))
+                        .setLimit(1)
+                        .build()))
+                .getTerms();
+        windows.applyTo(terms, pledge.name(), roundTerms);
+        SubmitPledgeRequest request = SubmitPledgeRequest.newBuilder()
                 .setRoundId(resolveId(round))
                 .setName(resolveOwnName(pledge))
                 .setTerms(terms)
-                .build())));
+                .build();
+        if (!windows.hasRuns()) {
+            return printPledge(await(client.submitPledge(request)));
+        }
+        List<SubmitPledgeRequest> runs = windows.createRuns(request, roundTerms.get());
+        return PledgeSubmission.submitPledges(
+                client, runs, index -> runs.get(index).getName(), json, getOut(), getErr());
     }
 }

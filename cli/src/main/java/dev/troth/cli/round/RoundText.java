@@ -7,8 +7,11 @@ import static dev.troth.protocol.json.JsonLayout.formatEnum;
 
 import dev.troth.cli.common.Table;
 import dev.troth.cli.common.Text;
+import dev.troth.cli.day.DayText;
+import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Pledge;
+import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
 import dev.troth.proto.StandDown;
@@ -28,17 +31,24 @@ public final class RoundText {
     /** Returns one line that says where the round stands, as {@code organizationId} reported it. */
     public static String summarize(Round round, String organizationId) {
         var line = new StringBuilder(round.getId() + " " + formatEnum(round.getStatus()) + ": ");
-        String target = formatPower(round.getTerms().getTargetKw());
+        String target = (round.getTerms().hasIntervals() ? "up to " : "")
+                + formatPower(round.getTerms().getTargetKw());
         switch (round.getStatus()) {
             case ROUND_STATUS_FINALIZED ->
-                line.append(formatPower(round.getCommittedKw()) + " committed" + formatRemainder(round) + ", target "
-                        + target);
+                line.append(
+                        round.hasDay()
+                                ? DayText.summarizeResult(round) + formatRemainder(round)
+                                : formatPower(round.getCommittedKw()) + " committed" + formatRemainder(round)
+                                        + ", target " + target);
             case ROUND_STATUS_ABANDONED -> line.append(ABANDONMENT + ", target " + target);
             case ROUND_STATUS_ABORTED -> {
                 line.append(formatEnum(round.getAbortReason()));
                 if (round.getSmallestSelectionKw() > 0 && !round.getSearchLimited()) {
                     line.append(", the smallest selection that meets " + target + " has "
                             + formatPower(round.getSmallestSelectionKw()) + ", above the maximum");
+                } else if (round.getShortfallKw() > 0 && RoundOptions.needsSolver(round.getTerms())) {
+                    line.append(", no selection meets every target within the limits; at least "
+                            + formatPower(round.getShortfallKw()) + " short");
                 } else if (round.getShortfallKw() > 0) {
                     line.append(", " + formatPower(round.getShortfallKw()) + " short of " + target);
                 }
@@ -52,7 +62,7 @@ public final class RoundText {
                 line.append("target " + target);
             }
         }
-        if (round.getSearchLimited()) {
+        if (round.getSearchLimited() && !round.hasDay()) {
             line.append(
                     round.getStatus() == RoundStatus.ROUND_STATUS_ABORTED
                             ? "; the search gave up at its step limit, so a selection that meets " + target
@@ -82,6 +92,11 @@ public final class RoundText {
     static String formatRemainder(Round round) {
         if (!round.hasRemainingKw()) {
             return "";
+        }
+        if (round.getTerms().hasIntervals()) {
+            long lostCount = hasStoodDown(round) ? 0 : DayText.countLostIntervals(round);
+            return " (up to " + formatPower(round.getRemainingKw()) + " remain"
+                    + (lostCount > 0 ? ", " + lostCount + " intervals BELOW TARGET)" : ")");
         }
         boolean isBelowTarget = !hasStoodDown(round)
                 && round.getRemainingKw() < round.getTerms().getTargetKw();
@@ -167,6 +182,9 @@ public final class RoundText {
             out.println(
                     "The outcome is not verified: its receipt has other agents' terms, so this token does not get it.");
         }
+        if (round.getTerms().hasIntervals()) {
+            DayText.printDay(round, out);
+        }
         if (round.getPledgesFiltered()) {
             out.println("Only the pledges of this agent's resources are listed.");
         }
@@ -176,6 +194,12 @@ public final class RoundText {
     }
 
     static void printPledges(List<Pledge> pledges, PrintWriter out) {
+        if (pledges.stream()
+                .anyMatch(pledge ->
+                        pledge.getTerms().hasWindow() || pledge.getTerms().hasGroup())) {
+            printDayPledges(pledges, out);
+            return;
+        }
         var table = new Table("PLEDGE", "RESOURCE", "POWER", "ESCROW", "STATUS", "DISPOSITION", "DETAIL");
         for (Pledge pledge : pledges) {
             table.addRow(
@@ -183,6 +207,25 @@ public final class RoundText {
                     pledge.getTerms().getResource(),
                     formatPower(pledge.getTerms().getKw()),
                     formatEnum(pledge.getTerms().getEscrow()),
+                    formatEnum(pledge.getStatus()),
+                    formatEnum(pledge.getDisposition()),
+                    describeDetails(pledge));
+        }
+        table.print(out);
+    }
+
+    private static void printDayPledges(List<Pledge> pledges, PrintWriter out) {
+        var table =
+                new Table("PLEDGE", "RESOURCE", "POWER", "WINDOW", "PRICE", "GROUP", "STATUS", "DISPOSITION", "DETAIL");
+        for (Pledge pledge : pledges) {
+            PledgeTerms terms = pledge.getTerms();
+            table.addRow(
+                    pledge.getId(),
+                    terms.getResource(),
+                    formatPower(terms.getKw()),
+                    terms.hasWindow() ? Text.formatWindow(terms.getWindow()) : "the round's",
+                    terms.getPricePerMwh(),
+                    terms.getGroup().getName(),
                     formatEnum(pledge.getStatus()),
                     formatEnum(pledge.getDisposition()),
                     describeDetails(pledge));

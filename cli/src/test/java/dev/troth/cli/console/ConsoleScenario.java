@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.BlockTimeFreeze;
 import dev.troth.client.TrothClient;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.node.deployment.ClusterReplica;
@@ -26,6 +27,8 @@ import dev.troth.protocol.json.Json;
 import dev.troth.testkit.fault.Fault;
 import dev.troth.testkit.fault.FaultInjector;
 import java.io.IOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,11 +38,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 
 /** A real browser, and two organizations of real processes, for each test class. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 abstract class ConsoleScenario {
+    /** The cluster of such a test class has the newest rules, and not the default ones. */
+    @Retention(RetentionPolicy.RUNTIME)
+    @interface WithNewestRules {}
+
     static final String HOME = "org-01";
     static final String PARTICIPANT = "org-02";
     static final Duration TIME_TO_DEADLINE = Duration.ofSeconds(5);
@@ -59,9 +67,12 @@ abstract class ConsoleScenario {
     static Cluster cluster;
 
     @BeforeAll
-    static void startBrowserAndCluster() throws IOException {
+    static void startBrowserAndCluster(TestInfo test) throws IOException {
         browser = Browser.start();
-        temporaryCluster = TemporaryCluster.create(new ClusterSpec(2, List.of(3)));
+        Rules rules = test.getTestClass().orElseThrow().isAnnotationPresent(WithNewestRules.class)
+                ? Rules.NEWEST
+                : Rules.DEFAULT;
+        temporaryCluster = TemporaryCluster.create(new ClusterSpec(2, List.of(3)).withRules(rules));
         cluster = temporaryCluster.getCluster();
         BlockTimeFreeze.installAgent(cluster);
         cluster.start();

@@ -156,7 +156,7 @@ class ConsoleVisibilityTest extends ConsoleScenario {
 
         browser.waitForText("#holders", "org-01:loser 100 MW Shared, does not fit", "100 MW Consumed Issued");
         browser.waitForText("#escrow tbody", "100 MW 100 MW 0 MW 0 MW 0 MW 0 MW");
-        browser.waitForText(".escrow-chart", "0 MW 50 MW 100 MW");
+        browser.waitForText(".step-chart", "0 MW 50 MW 100 MW");
         browser.setFragment("#/rounds/" + later);
         browser.waitForText("#holding", "shared pledges can lose their capacity");
     }

@@ -3,6 +3,7 @@ package dev.troth.cli.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.cli.BlockTimeFreeze;
+import dev.troth.core.rules.Rules;
 import dev.troth.node.deployment.Cluster;
 import dev.troth.node.deployment.ClusterSpec;
 import dev.troth.node.deployment.TemporaryCluster;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class DemoTest {
     @Test
     void clearsEveryScenario() throws IOException {
-        try (var temporary = TemporaryCluster.create(new ClusterSpec(3, List.of(3)))) {
+        try (var temporary = TemporaryCluster.create(new ClusterSpec(3, List.of(3)).withRules(Rules.NEWEST))) {
             Cluster cluster = temporary.getCluster();
             BlockTimeFreeze.installAgent(cluster);
             cluster.start();
@@ -27,8 +28,14 @@ class DemoTest {
                 demo.run();
             }
 
-            assertThat(output.toString()).contains("committed exactly once", "called from standby");
-            assertThat(output.freezeCount).isEqualTo(4);
+            assertThat(output.toString())
+                    .contains(
+                            "committed exactly once",
+                            "called from standby",
+                            "all 24 targets met",
+                            "The battery delivers in the hours [18, 19]",
+                            "The factory runs in the hours [17, 18, 19]");
+            assertThat(output.freezeCount).isEqualTo(5);
         }
     }
 

@@ -35,6 +35,16 @@ class ResourceSheetTest {
     }
 
     @Test
+    void readsFurtherZonesBesideTheZone() {
+        ResourceRow row = parse("name,capacity_kw,zone,zones\na,1,north,line-7; line-9\n", null)
+                .rows()
+                .getFirst();
+        assertThat(row.zone()).isEqualTo("north");
+        assertThat(row.applyTo(ResourceTerms.getDefaultInstance(), null).getZonesList())
+                .containsExactly("line-7", "line-9");
+    }
+
+    @Test
     void readsAnAmbiguousNumberOnlyWithADecimalMark() {
         String text = "name;capacity_mw\nbattery-7;1,234\n";
 

@@ -26,7 +26,7 @@ export class DeliveryPrompt {
       pledge.effect_issued === true &&
       this.#session.isOwn(pledge.id) &&
       ['ADMIN', 'AGENT'].includes(this.#session.status.caller.role) &&
-      this.#session.getClockMillis() >= Date.parse(round.window.start);
+      this.#session.getClockMillis() >= Date.parse((pledge.window ?? round.window).start);
     const attributes = { class: 'link', 'aria-label': `Report the delivery of ${pledge.id}` };
     return canReport && renderButton('Report energy…', () => this.#selectPledge({ ...pledge, round_id: round.id }), attributes);
   }

@@ -23,7 +23,7 @@ export class EffectFeed {
   #cursor = '';
   /** The cursor has skipped the entries that had ended by this time. */
   #skippedUntilMillis = 0;
-  /** By round id, a map from effect id to `{id, roundId, resource, kw, window, isLate, reasons}`. */
+  /** By round id, a map from effect id to `{id, roundId, resource, kw, window, startMillis, endMillis, isLate, reasons}`. */
   #effectsByRoundId = new Map();
   #checkedRoundIds = new Set();
   #reducedRoundIds = new Set();
@@ -116,12 +116,10 @@ export class EffectFeed {
    */
   listComingEffects() {
     const nowMillis = this.#session.getClockMillis();
-    // The effects of a round share its window.
     const effects = [...this.#effectsByRoundId.values()]
-      .map((roundEffects) => [...roundEffects.values()])
-      .filter(([first]) => Date.parse(first.window.end) > nowMillis)
-      .sort(([left], [right]) => Date.parse(left.window.start) - Date.parse(right.window.start))
-      .flat();
+      .flatMap((roundEffects) => [...roundEffects.values()])
+      .filter((effect) => effect.endMillis > nowMillis)
+      .sort((left, right) => left.startMillis - right.startMillis);
     const { due = [], cancelled = [] } = Object.groupBy(effects, (each) => (this.#findLoss(each) ? 'cancelled' : 'due'));
     return { due, cancelled };
   }
@@ -181,7 +179,8 @@ export class EffectFeed {
   }
 
   #listHolderEffects(holder, holders) {
-    return holder.round_id ? this.#listEffects(holder.round_id) : this.#listUnnamedEffects(holder, holders);
+    const effects = holder.round_id ? this.#listEffects(holder.round_id) : this.#listUnnamedEffects(holders);
+    return effects.filter(({ window }) => window.start === holder.window.start && window.end === holder.window.end);
   }
 
   #listEffects(roundId) {
@@ -189,17 +188,20 @@ export class EffectFeed {
   }
 
   /** A holder without a round id stands for the rounds of its window that no committed holder names. */
-  #listUnnamedEffects({ window }, holders) {
+  #listUnnamedEffects(holders) {
     const namedIds = new Set(holders.filter((holder) => holder.committed).map((holder) => holder.round_id));
     return [...this.#effectsByRoundId.keys()]
       .filter((roundId) => !namedIds.has(roundId))
-      .flatMap((roundId) => this.#listEffects(roundId))
-      .filter((effect) => effect.window.start === window.start && effect.window.end === window.end);
+      .flatMap((roundId) => this.#listEffects(roundId));
   }
 
   #getEffect(id, { round_id: roundId, resource, kw, window }) {
     const effects = this.#effectsByRoundId.get(roundId) ?? this.#effectsByRoundId.set(roundId, new Map()).get(roundId);
-    return effects.get(id) ?? effects.set(id, { id, roundId, resource, kw, window, reasons: new Set() }).get(id);
+    if (!effects.has(id)) {
+      const [startMillis, endMillis] = [window.start, window.end].map(Date.parse);
+      effects.set(id, { id, roundId, resource, kw, window, startMillis, endMillis, reasons: new Set() });
+    }
+    return effects.get(id);
   }
 }
 

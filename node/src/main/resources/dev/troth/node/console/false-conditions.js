@@ -36,7 +36,7 @@ export function annotateFalseConditions(round, pledges, graph, { isComplete, has
   if (isDecided(round)) {
     const isFinalized = round.status === 'FINALIZED';
     const members = pledges.filter((pledge) => (isFinalized ? isCommitted(pledge) : isLive(pledge) && !isExcluded(pledge)));
-    const abortedKw = round.shortfall_kw ? round.target_kw - round.shortfall_kw : Infinity;
+    const abortedKw = round.shortfall_kw && !round.intervals && !round.zone_limits ? round.target_kw - round.shortfall_kw : Infinity;
     const test = createTest(members, isFinalized ? round.committed_kw : abortedKw);
     for (const pledge of pledges.filter((each) => each.condition && hasUnmetCondition(each))) {
       pledge.falseLeaves = listFalseLeaves(pledge.condition, test(pledge, pledge.kw), true);
@@ -45,7 +45,7 @@ export function annotateFalseConditions(round, pledges, graph, { isComplete, has
   }
   let members = pledges.filter(isLive);
   for (let pass = 0, previousCount; pass < MAX_PASS_COUNT && members.length !== previousCount; pass++) {
-    const test = createTest(members, round.holding_kw ?? Infinity);
+    const test = createTest(members, round.intervals ? Infinity : (round.holding_kw ?? Infinity));
     for (const pledge of members.filter(({ condition }) => condition)) {
       pledge.falseLeaves = listFalseLeaves(pledge.condition, test(pledge, 0), false);
     }

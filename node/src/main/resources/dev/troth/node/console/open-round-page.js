@@ -1,14 +1,16 @@
 import { encodeUrl } from './api.js';
+import { renderDayChart } from './day-panel.js';
+import { describeIntervals } from './day-state.js';
 import { html } from './dom.js';
 import { formatInteger, formatPower } from './quantities.js';
 import { createDraft, editDraft, listRoundOptions, parseDraft } from './round-draft.js';
 import { formatRoundRefusal } from './round-refusal.js';
 import { isDecided } from './round-state.js';
-import { expiresWithWindow } from './rules.js';
+import { expiresWithWindow, hasMarketDays } from './rules.js';
 import { formatCountdown, formatTime, getDisplayTimeZone } from './time.js';
 import { renderButton, renderNotice, renderPageHeader, renderPanel, renderProperties } from './widgets.js';
 
-const { button, div, fieldset, footer, form, input, label, legend, p } = html;
+const { button, div, fieldset, footer, form, input, label, legend, p, textarea } = html;
 
 const FIELD_GROUPS = {
   Round: [
@@ -39,6 +41,15 @@ const FIELD_GROUPS = {
   ],
 };
 
+const DAY_FIELD_GROUPS = {
+  'Market day and network': [
+    { id: 'interval', title: 'Interval (min)', hint: 'The target and the maximum then apply to each' },
+    { id: 'targets', title: 'Targets (MW)', hint: "Paste a spreadsheet's column, one line an interval", isMultiline: true },
+    { id: 'shortfallPrice', title: 'Shortfall price per MWh', hint: 'Without it, one short interval aborts the day' },
+    { id: 'zoneLimits', title: 'Zone limits (MW)', hint: 'Such as line-7=50; north=200' },
+  ],
+};
+
 /** Opens a round in two steps: the form, then a review of the values that will be sent. */
 export class OpenRoundPage {
   title = 'Open a round';
@@ -65,11 +76,12 @@ export class OpenRoundPage {
   }
 
   #renderForm() {
-    const allFields = Object.values(FIELD_GROUPS).flat();
+    const groups = { ...FIELD_GROUPS, ...(hasMarketDays(this.#session.status.rules_version) && DAY_FIELD_GROUPS) };
+    const allFields = Object.values(groups).flat();
     const focusedField = allFields.find(({ id }) => this.#parsed.errors[id]) ?? allFields[0];
     return form(
       { class: 'panel', onsubmit: () => (this.#parsed = parseDraft(this.#draft, this.#session.getClockMillis())) },
-      Object.entries(FIELD_GROUPS).map(([title, fields]) =>
+      Object.entries(groups).map(([title, fields]) =>
         fieldset(
           legend(title),
           fields.map((field) => this.#renderField(field, field === focusedField)),
@@ -79,20 +91,19 @@ export class OpenRoundPage {
     );
   }
 
-  #renderField({ id, title, hint, list }, isFocused) {
+  #renderField({ id, title, hint, list, isMultiline }, isFocused) {
     const error = this.#parsed.errors[id];
+    const attributes = {
+      id,
+      autocomplete: 'off',
+      'data-focus': isFocused,
+      'aria-invalid': error && 'true',
+      'aria-describedby': `${id}-note`,
+      oninput: (event) => editDraft(this.#draft, id, event.target.value),
+    };
     return div(
       label({ for: id }, title),
-      input({
-        id,
-        list,
-        value: this.#draft[id],
-        autocomplete: 'off',
-        'data-focus': isFocused,
-        'aria-invalid': error && 'true',
-        'aria-describedby': `${id}-note`,
-        oninput: (event) => editDraft(this.#draft, id, event.target.value),
-      }),
+      isMultiline ? textarea(attributes, this.#draft[id]) : input({ ...attributes, list, value: this.#draft[id] }),
       p({ id: `${id}-note`, class: error ? 'note critical' : 'note' }, error ?? hint),
     );
   }
@@ -108,8 +119,10 @@ export class OpenRoundPage {
     return renderPanel(
       { id: 'review', title: `${this.#session.status.organization_id}:${name}` },
       renderProperties([
-        ['Target', formatExactPower(terms.target_kw)],
-        ['Cap', capKw ? formatExactPower(capKw) : 'None: every pledge that holds takes effect'],
+        [terms.intervals ? 'Peak target' : 'Target', formatExactPower(terms.target_kw)],
+        terms.intervals || terms.zone_limits
+          ? ['Calls', terms.intervals ? `The cheapest selection for ${describeIntervals(terms)}` : 'As much as the limits allow']
+          : ['Cap', capKw ? formatExactPower(capKw) : 'None: every pledge that holds takes effect'],
         ['Time zone', timeZone],
         ['Pledge deadline', formatInBothZones(terms.deadline)],
         ['Delivery starts', formatInBothZones(terms.window.start)],
@@ -120,6 +133,7 @@ export class OpenRoundPage {
         ['Product', terms.product ?? 'shed'],
         ...listRoundOptions(terms, formatExactPower),
       ]),
+      terms.intervals && renderDayChart(terms),
       terms.window.start < terms.deadline &&
         renderNotice('warning', 'Delivery starts before the deadline.', 'Every effect will be late.'),
       terms.decide_by > terms.window.end &&

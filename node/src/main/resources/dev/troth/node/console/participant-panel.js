@@ -17,13 +17,17 @@ export function renderParticipantPanel(session, round, index) {
     { title: isDecided(round) ? 'Outcome' : 'Progress', render: ({ id }) => renderProgress(round, id) },
     { title: 'Link', render: ({ id }) => renderLinkState(session, id) },
     createCountColumn('All'),
-    { title: 'Pledged', isNumeric: true, render: ({ pledgedKw }) => formatPower(pledgedKw) },
-  ];
+    !round.intervals && { title: 'Pledged', isNumeric: true, render: ({ pledgedKw }) => formatPower(pledgedKw) },
+  ].filter(Boolean);
   if (round.status === 'FINALIZED') {
     columns.push(
-      { title: 'Committed', isNumeric: true, render: ({ committedKw }) => formatPower(committedKw) },
       {
-        title: 'Remaining',
+        title: round.intervals ? 'Peak committed' : 'Committed',
+        isNumeric: true,
+        render: ({ committedKw }) => formatPower(committedKw),
+      },
+      {
+        title: round.intervals ? 'Peak remaining' : 'Remaining',
         isNumeric: true,
         render: ({ committedKw, remainingKw }) =>
           findRemainingKw(round) === undefined && index.hasLostPledge

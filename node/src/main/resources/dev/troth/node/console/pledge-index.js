@@ -1,4 +1,5 @@
 import { getOrganizationId } from './api.js';
+import { computePeakKw } from './day-state.js';
 import { DependencyGraph } from './dependency-graph.js';
 import { annotateFalseConditions } from './false-conditions.js';
 import {
@@ -35,6 +36,11 @@ export class PledgeIndex {
     for (const pledge of pledges.filter(isCommitted)) {
       pledge.isUnapplied = unappliedIds.has(getOrganizationId(pledge.id)) && !pledge.effect_response;
     }
+    if (round.intervals || round.zone_limits) {
+      pledges.forEach((pledge) => (pledge.isOptimized = true));
+    }
+    const getCommittedKw = (members) =>
+      round.intervals ? computePeakKw(round, members, (pledge) => pledge.committed_kw) : sumCommittedKw(members);
     annotateReasonCycles(pledges);
     this.round = round;
     this.pledges = pledges;
@@ -45,22 +51,23 @@ export class PledgeIndex {
     /** `{tone, label, count, kw}` for each entry of EFFECT_STATES that some committed pledge has. */
     this.effectTotals = EFFECT_STATES.flatMap((state) => {
       const matches = pledges.filter((pledge) => isCommitted(pledge) && findEffectState(pledge) === state);
-      return matches.length > 0 ? { ...state, count: matches.length, kw: sumCommittedKw(matches) } : [];
+      return matches.length > 0 ? { ...state, count: matches.length, kw: getCommittedKw(matches) } : [];
     });
     this.hasLostPledge = pledges.some(isLost) || hasOwnAbandonedPledge(round);
     this.hasSharedPledge = pledges.some((pledge) => pledge.escrow === 'SHARED' && pledge.status === 'ACCEPTED');
     /** The API does not give a pledge's product, but `pledged_kw` covers only the round's. */
-    this.otherProductKw = this.isComplete && matchesTotals ? sumPledgedKw(pledges) - round.pledged_kw : 0;
+    this.otherProductKw = this.isComplete && matchesTotals && !round.intervals ? sumPledgedKw(pledges) - round.pledged_kw : 0;
     this.graph = new DependencyGraph(pledges, round, this.isComplete);
     const hasAllOwn = !isTruncated && !this.isFiltered;
     annotateFalseConditions(round, pledges, this.graph, { isComplete: this.isComplete, hasAllOwn });
     this.hasFalseCondition = pledges.some((pledge) => pledge.falseLeaves?.length > 0);
-    /** The part of the round's loss that is in pledges outside this list. */
-    this.unlistedLostKw =
-      round.committed_kw +
-      (round.called_kw ?? 0) -
-      (round.remaining_kw ?? round.committed_kw) -
-      sumCommittedKw(pledges.filter((pledge) => isLost(pledge) && !pledge.other_product));
+    /** The part of the round's loss that is in pledges outside this list. A market day's chart shows its losses. */
+    this.unlistedLostKw = round.intervals
+      ? 0
+      : round.committed_kw +
+        (round.called_kw ?? 0) -
+        (round.remaining_kw ?? round.committed_kw) -
+        sumCommittedKw(pledges.filter((pledge) => isLost(pledge) && !pledge.other_product));
     this.pledgesByFilter = applyFilters(pledges);
     /** `{id, pledgesByFilter, pledgedKw, committedKw, remainingKw}` in id order. */
     this.organizations = [...Map.groupBy(pledges, (pledge) => getOrganizationId(pledge.id))]
@@ -68,8 +75,8 @@ export class PledgeIndex {
         id,
         pledgesByFilter: applyFilters(ownPledges),
         pledgedKw: sumPledgedKw(ownPledges),
-        committedKw: sumCommittedKw(ownPledges),
-        remainingKw: sumCommittedKw(ownPledges.filter(isRemaining)),
+        committedKw: getCommittedKw(ownPledges),
+        remainingKw: getCommittedKw(ownPledges.filter(isRemaining)),
       }))
       .sort((left, right) => left.id.localeCompare(right.id, 'en'));
   }

@@ -1,8 +1,10 @@
 import { formatCondition } from './conditions.js';
+import { hasMeritOrder } from './day-state.js';
 import { html } from './dom.js';
 import { describePledge, describeResponse, isCommitted } from './pledge-state.js';
-import { formatInteger, formatPower } from './quantities.js';
+import { formatCount, formatInteger, formatPower } from './quantities.js';
 import { isDecided, isHome } from './round-state.js';
+import { formatWindow } from './time.js';
 import { PagedTable, renderBadge, renderButton, renderEmptyState, renderPanel, renderResourceLink } from './widgets.js';
 
 const PAGE_SIZE = 15;
@@ -98,19 +100,22 @@ export class PledgePanel {
         isWrapped: true,
         render: ({ resource }) => (session.isOwn(resource) ? renderResourceLink(resource) : resource),
       },
+      round.intervals && { title: 'Delivery', isWrapped: true, render: ({ window }) => formatWindow(window ?? round.window) },
       { title: 'Pledged', isNumeric: true, render: ({ kw }) => formatPower(kw) },
-      round.cap_kw &&
+      hasMeritOrder(round) &&
         round.status === 'FINALIZED' && {
           title: 'Called',
           isNumeric: true,
           render: (pledge) => formatPower(pledge.committed_kw),
         },
-      round.cap_kw && {
+      hasMeritOrder(round) && {
         title: 'Minor units/MWh',
         isNumeric: true,
         render: (pledge) => formatInteger(pledge.price_per_mwh ?? 0),
       },
-      { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
+      round.intervals
+        ? { title: 'Group', isWrapped: true, render: ({ group }) => (group ? formatGroup(group) : '–') }
+        : { title: 'Escrow', render: ({ escrow }) => (escrow === 'SHARED' ? 'Shared' : 'Firm') },
       {
         title: 'Condition',
         isWrapped: true,
@@ -134,6 +139,11 @@ export class PledgePanel {
       },
     ].filter(Boolean);
   }
+}
+
+function formatGroup({ name, max_count: maxCount, max_kwh: maxKwh }) {
+  const limits = [maxCount && formatCount(maxCount, 'pledge'), maxKwh && `${formatInteger(maxKwh)} kWh`].filter(Boolean);
+  return limits.length > 0 ? `${name}, at most ${limits.join(' and ')}` : name;
 }
 
 /** Returns the words that follow "pledges" to say whose are listed. */

@@ -1,5 +1,5 @@
 // Interprets a pledge of the API: whether it counted, why, and what became of its effect.
-// PledgeIndex adds `isUnapplied`, `cycleNote` and `falseLeaves`.
+// PledgeIndex adds `isOptimized`, `isUnapplied`, `cycleNote` and `falseLeaves`.
 
 import { formatCondition } from './conditions.js';
 import { formatIds, formatPower } from './quantities.js';
@@ -184,12 +184,15 @@ function explainCommitment(pledge) {
     return 'Called from standby';
   }
   if (pledge.committed_kw < pledge.kw) {
-    return `Reduced to ${formatPower(pledge.committed_kw)} under the cap`;
+    return `Reduced to ${formatPower(pledge.committed_kw)}${pledge.isOptimized ? '' : ' under the cap'}`;
   }
   return pledge.condition ? 'Its condition held at the decision' : 'Unconditional';
 }
 
 function explainExclusion(pledge) {
+  if (pledge.disposition === 'SURPLUS' && pledge.isOptimized) {
+    return 'Not in the selection. The command troth audit explain gives the cause';
+  }
   if (pledge.disposition === 'SURPLUS') {
     // The API does not say which of these causes applies.
     const dependency = pledge.condition ? ', or its condition rests on released power' : '';

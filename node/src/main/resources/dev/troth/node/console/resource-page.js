@@ -110,6 +110,7 @@ export class ResourcePage {
           ['Ceiling set by an admin', ceiling && formatCeiling(ceiling)],
           ['Product', resource.product],
           ['Zone', resource.zone],
+          ['Further zones', resource.zones?.join(', ')],
           ['Agents', resource.agents && formatIds(resource.agents, 10)],
         ]),
       ),
@@ -158,7 +159,7 @@ function listHolderColumns(feed, holders) {
       );
   return [
     { title: 'Round', render: (holder) => (holder.round_id ? renderRoundLink(holder.round_id) : 'Other rounds') },
-    { title: 'Pledge', render: (holder) => holder.pledge_id ?? '–' },
+    { title: 'Pledge', render: (holder) => holder.pledge_id ?? (holder.group ? `Group ${holder.group}` : '–') },
     { title: 'Power held', isNumeric: true, render: (holder) => formatPower(holder.kw) },
     { title: 'State', render: renderHoldState },
     { title: 'Effect', render: (holder) => (holder.committed ? renderEffects(holder) : '–') },

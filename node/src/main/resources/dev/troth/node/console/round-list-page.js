@@ -1,4 +1,5 @@
 import { encodeUrl } from './api.js';
+import { countLostIntervals } from './day-state.js';
 import { html } from './dom.js';
 import { EffectFeed } from './effect-feed.js';
 import { Listing } from './listing.js';
@@ -116,7 +117,7 @@ export class RoundListPage {
     return [
       { title: 'Round', isWrapped: true, render: (round) => renderRoundLink(round.id) },
       { title: 'Status', render: (round) => renderRoundStatus(session, round, round.hasOwnLoss) },
-      { title: 'Target', isNumeric: true, render: (round) => formatPower(round.target_kw) },
+      { title: 'Target', isNumeric: true, render: (round) => `${round.intervals ? 'up to ' : ''}${formatPower(round.target_kw)}` },
       ...statusColumns,
       { title: 'Delivery', render: (round) => html.div({ class: 'wrapped' }, formatWindow(round.window)) },
       {
@@ -143,7 +144,7 @@ function renderRemainingPower(session, round) {
   }
   return [
     !isCurrent(session, round) && span({ class: 'note' }, 'last heard '),
-    span({ class: remainingKw < round.target_kw && 'critical' }, formatPower(remainingKw)),
+    span({ class: countLostIntervals(round) > 0 && 'critical' }, formatPower(remainingKw)),
   ];
 }
 

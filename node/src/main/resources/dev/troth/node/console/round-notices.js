@@ -24,7 +24,7 @@ export function renderRoundNotices(session, round, index) {
         isFinalized ? 'Less may remain than this page shows.' : 'It may have decided or cancelled the round.',
       ),
     renderWarningNotice(session, round),
-    isDecidedLate(round) && renderNotice('warning', 'Decided after delivery began.', 'No effect was issued in time.'),
+    isDecidedLate(round) && renderNotice('warning', 'Decided after delivery began.', round.intervals ? 'The first effects are late.' : 'No effect was issued in time.'),
     index && renderEffectNotice(index),
     index && !index.isComplete && !hasStoodDown(session, round) && renderUnlistedLoss(session, round, index),
   ];
@@ -101,8 +101,9 @@ function renderWaitNotice(session, round) {
   return renderNotice('warning', `Waiting for ${formatIds(awaited, 10)}.`, explanation);
 }
 
-function renderEffectNotice({ effectTotals, isComplete, otherProductKw }) {
-  const formatTotal = ({ label, kw, count }) => `${label}: ${formatPower(kw)} in ${formatCount(count, 'pledge')}.`;
+function renderEffectNotice({ round, effectTotals, isComplete, otherProductKw }) {
+  const formatTotal = ({ label, kw, count }) =>
+    `${label}: ${round.intervals ? 'up to ' : ''}${formatPower(kw)} in ${formatCount(count, 'pledge')}.`;
   return (
     effectTotals.length > 0 &&
     renderNotice(

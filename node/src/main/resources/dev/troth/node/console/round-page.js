@@ -1,6 +1,7 @@
 import { encodeUrl } from './api.js';
 import { BundleDownload } from './bundle-download.js';
 import { CancelPrompt } from './cancel-prompt.js';
+import { DayPanel } from './day-panel.js';
 import { DeclinePrompt } from './decline-prompt.js';
 import { DeclineReasons } from './decline-reasons.js';
 import { DeliveryPrompt } from './delivery-prompt.js';
@@ -29,6 +30,7 @@ export class RoundPage {
   #cancelPrompt;
   #endPrompt;
   #bundleDownload;
+  #dayPanel = new DayPanel();
   #pledgeLimit = PLEDGE_LIMIT_STEP;
 
   constructor(session, roundId) {
@@ -68,6 +70,7 @@ export class RoundPage {
         this.#bundleDownload.render(),
         renderRoundNotices(this.#session, round, index),
         renderRoundSummary(this.#session, round, index),
+        round.intervals && this.#dayPanel.render(this.#session, round),
         renderLoaded(this.#pledgePoller, () => this.#renderPledges(round, index)),
         this.#endPrompt.render(round),
       ]),
@@ -152,6 +155,7 @@ function isOutdated(index, round) {
   }
   const hasLaterCall = round.called_kw > (index.round.called_kw ?? 0);
   const hasLaterDelivery = round.delivery_count > (index.round.delivery_count ?? 0);
-  const hasLaterLoss = round.called_kw === index.round.called_kw && round.remaining_kw < (index.round.remaining_kw ?? Infinity);
+  const sumRemainingKw = (each) => each.interval_remaining_kw?.reduce((sum, kw) => sum + kw) ?? each.remaining_kw;
+  const hasLaterLoss = round.called_kw === index.round.called_kw && sumRemainingKw(round) < (sumRemainingKw(index.round) ?? Infinity);
   return (isDecided(round) && !isDecided(index.round)) || hasLaterCall || hasLaterLoss || hasLaterDelivery;
 }

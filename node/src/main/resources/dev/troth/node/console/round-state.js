@@ -1,6 +1,7 @@
 // Interprets a round of the API for the list and for the round's page.
 
 import { getOrganizationId } from './api.js';
+import { countLostIntervals } from './day-state.js';
 import { announcesDeclines } from './rules.js';
 import { renderBadge } from './widgets.js';
 
@@ -83,12 +84,15 @@ export function describeRound(session, round, hasLostPledge = false) {
         return { tone: 'critical', label: 'Finalized, stand-down unconfirmed' };
       }
       const isDue = hasStoodDown(session, round);
-      if (isDue || !(round.remaining_kw < round.target_kw)) {
+      if (isDue || countLostIntervals(round) === 0) {
         return { tone: 'warning', label: isDue ? 'Finalized, stood down' : 'Finalized, ends early' };
       }
     }
-    if (round.remaining_kw < round.target_kw) {
+    if (countLostIntervals(round) > 0) {
       return { tone: 'critical', label: 'Finalized, now below target' };
+    }
+    if (round.day?.shortfalls) {
+      return { tone: 'warning', label: 'Finalized, with a priced shortfall' };
     }
     const isReduced = round.remaining_kw !== undefined || hasLostPledge;
     const isAtRisk = round.unconfirmed_organizations || round.home_unreachable || round.abandoned_by;

@@ -1,6 +1,7 @@
 // A round's totals and terms.
 
 import { getOrganizationId } from './api.js';
+import { countLostIntervals } from './day-state.js';
 import { html, svg } from './dom.js';
 import { formatCount, formatIds, formatInteger, formatPower } from './quantities.js';
 import { listRoundOptions } from './round-draft.js';
@@ -28,17 +29,14 @@ export function renderRoundSummary(session, round, index) {
       renderAssuredTile(session, round, hasUnreportedLoss),
       round.status === 'FINALIZED' && round.standby_kw && isHome(session, round) && renderStandbyTile(round),
       round.status === 'ABORTED' && renderAbortedTile(round),
-      !isDecided(round) && renderHoldingTile(round, index),
-      renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), pledgedNote),
-      renderTile(
-        'target',
-        'Target',
-        formatPower(round.target_kw),
-        round.cap_kw ? `Cap ${formatPower(round.cap_kw)}` : 'No cap',
-      ),
+      !isDecided(round) && !round.intervals && renderHoldingTile(round, index),
+      round.intervals
+        ? renderTile('pledged', pledgedLabel, formatCount(round.pledge_count, 'pledge'), 'Accepted, with every alternative')
+        : renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), pledgedNote),
+      renderTargetTile(round),
       renderClockTile(session, round),
     ),
-    isHome(session, round) && !hasUnreportedLoss && renderMeter(round),
+    isHome(session, round) && !hasUnreportedLoss && !round.intervals && renderMeter(round),
     renderProperties([
       ['Deadline', formatTime(round.deadline)],
       ['Delivery', formatWindow(round.window)],
@@ -51,7 +49,7 @@ export function renderRoundSummary(session, round, index) {
       ['Organizations', formatAudience(round)],
       ['Cannot pledge yet', round.unannounced_organizations && renderUnannounced(round.unannounced_organizations)],
       ['Cannot pledge', round.unreachable_organizations && renderUnreachable(round.unreachable_organizations)],
-      ['Search', round.status === 'FINALIZED' && round.search_limited && span({ class: 'warning' }, LIMITED_SEARCH_TEXT)],
+      ['Search', round.status === 'FINALIZED' && round.search_limited && !round.day && span({ class: 'warning' }, LIMITED_SEARCH_TEXT)],
       ['Rules version', round.rules_version],
     ]),
   );
@@ -63,6 +61,14 @@ function getExpiryMillis(round) {
     round.decide_by ? Date.parse(round.decide_by) : Infinity,
     expiresWithWindow(round.rules_version) ? Date.parse(round.window.end) : Infinity,
   );
+}
+
+function renderTargetTile(round) {
+  if (round.intervals) {
+    const note = round.intervals.shortfall ? 'A shortfall has a price' : 'One short interval aborts the day';
+    return renderTile('target', 'Peak target', formatPower(round.target_kw), note);
+  }
+  return renderTile('target', 'Target', formatPower(round.target_kw), round.cap_kw ? `Cap ${formatPower(round.cap_kw)}` : 'No cap');
 }
 
 function renderHoldingTile(round, index) {
@@ -83,6 +89,10 @@ function renderStandbyTile(round) {
 }
 
 function renderAbortedTile(round) {
+  if ((round.intervals || round.zone_limits) && round.abort_reason === 'TARGET_NOT_MET' && !round.search_limited) {
+    const cause = 'No selection meets every target within the limits';
+    return renderTile('committed', 'Committed', formatPower(round.committed_kw), span({ class: 'critical' }, cause));
+  }
   if (round.search_limited) {
     const cause = 'The search for a selection gave up at its step limit, although one may exist';
     return renderTile('committed', 'Committed', formatPower(round.committed_kw), span({ class: 'critical' }, cause));
@@ -110,6 +120,9 @@ function renderFinalizedTile(session, round, hasUnreportedLoss) {
     const note = span({ class: 'critical' }, `Of ${committed} committed, before the losses above`);
     return renderTile('committed', 'Remaining', 'Unknown', [capWarning, note]);
   }
+  if (round.intervals) {
+    return renderDayTile(session, round);
+  }
   if (round.remaining_kw !== undefined) {
     const missingKw = round.target_kw - round.remaining_kw;
     return renderTile(
@@ -125,6 +138,21 @@ function renderFinalizedTile(session, round, hasUnreportedLoss) {
   }
   const note = findRemainingKw(round) === undefined ? 'At the decision; declines are not subtracted' : 'No loss reported';
   return renderTile('committed', 'Committed', committed, [capWarning, note]);
+}
+
+function renderDayTile(session, round) {
+  const shortCount = round.day?.shortfalls?.length ?? 0;
+  const lostCount = countLostIntervals(round);
+  const notes = [
+    shortCount > 0 && span({ class: 'warning' }, `${formatCount(shortCount, 'interval')} short at the decision. `),
+    lostCount > 0 && span({ class: 'critical' }, `${formatCount(lostCount, 'interval')} below the target after losses`),
+    shortCount + lostCount === 0 && 'Meets the target of every interval',
+  ];
+  if (round.remaining_kw === undefined) {
+    return renderTile('committed', 'Peak committed', formatPower(round.committed_kw), notes);
+  }
+  const label = isCurrent(session, round) ? 'Peak remaining' : 'Peak remaining when last heard';
+  return renderTile('committed', label, formatPower(round.remaining_kw), notes);
 }
 
 /** `remaining_kw` includes the calls of standby, whose sum only the home knows. */

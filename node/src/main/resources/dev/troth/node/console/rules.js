@@ -35,6 +35,11 @@ export function hasDeliveryReports(rulesVersion) {
   return rulesVersion >= 4;
 }
 
+/** Returns whether a round can have intervals and zone limits. */
+export function hasMarketDays(rulesVersion) {
+  return rulesVersion >= 6;
+}
+
 /** Returns whether an organization refuses a delivery report that it cannot send to the round's home. */
 export function refusesUnsendableReports(rulesVersion) {
   return rulesVersion >= 5;

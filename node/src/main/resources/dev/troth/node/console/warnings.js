@@ -1,6 +1,7 @@
 // Assured power and warnings. A warning reports a risk and cancels nothing, so no view counts it as a loss.
 
 import { getOrganizationId } from './api.js';
+import { isTargetAtRisk } from './day-state.js';
 import { html } from './dom.js';
 import { formatWithLink } from './links.js';
 import { formatIds, formatPower } from './quantities.js';
@@ -25,7 +26,7 @@ function hasAssuredPower(round) {
 }
 
 function renderAssuredPower(round) {
-  return span({ class: round.assured_kw < round.target_kw && 'warning' }, formatPower(round.assured_kw));
+  return span({ class: isTargetAtRisk(round) && 'warning' }, formatPower(round.assured_kw));
 }
 
 /** `hasUnreportedLoss` says that `assured_kw` may include an effect that is known to be lost. */
@@ -40,7 +41,7 @@ export function renderAssuredTile(session, round, hasUnreportedLoss) {
     return renderTile('assured', 'Assured', '–', `No warning received from ${getOrganizationId(round.id)}`);
   }
   const note = isHome(session, round) ? 'Acknowledged, with their conditions' : "As of the home's last warning";
-  return renderTile('assured', 'Assured', renderAssuredPower(round), note);
+  return renderTile('assured', round.intervals ? 'Peak assured' : 'Assured', renderAssuredPower(round), note);
 }
 
 /** A listed round has `assured_kw` only after a warning. */
@@ -68,7 +69,7 @@ export function renderWarningNotice(session, round) {
     renderNotice(
       'warning',
       `Not acknowledged or not reachable: ${formatIds(unconfirmed, 10)}.`,
-      round.assured_kw < round.target_kw && 'The target is at risk. ',
+      isTargetAtRisk(round) && 'The target is at risk. ',
       'This warning cancels nothing.',
     )
   );

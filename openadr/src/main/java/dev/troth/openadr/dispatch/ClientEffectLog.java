@@ -294,9 +294,10 @@ final class ClientEffectLog implements EffectLog {
                     || !current.end().equals(effect.end());
         }
         try {
-            var _ = await(client.withoutReceiptVerification()
-                    .getPledge(createPledgeRequest(effect).build()));
-            return !hasCurrentWindow(effect);
+            return !hasCurrentWindow(
+                    effect,
+                    await(client.withoutReceiptVerification()
+                            .getPledge(createPledgeRequest(effect).build())));
         } catch (ApiException e) {
             if (e.getError().getCode() != ErrorCode.ERROR_CODE_NOT_FOUND) {
                 throw e;
@@ -328,7 +329,7 @@ final class ClientEffectLog implements EffectLog {
         try {
             Pledge pledge =
                     await(unverifiedClient.getPledge(createPledgeRequest(effect).build()));
-            if (pledge.getAcknowledgementExpired() || !pledge.getEffectIssued() || !hasCurrentWindow(effect)) {
+            if (pledge.getAcknowledgementExpired() || !pledge.getEffectIssued() || !hasCurrentWindow(effect, pledge)) {
                 return false;
             }
             // A site recovery can also fall between those reads and a retry of this request.
@@ -349,15 +350,17 @@ final class ClientEffectLog implements EffectLog {
         }
     }
 
-    /** After a site recovery, the id of the effect's round can return with another window. */
-    private boolean hasCurrentWindow(CertifiedEffect effect) {
-        Window window = await(client.withoutReceiptVerification()
-                        .getRound(GetRoundRequest.newBuilder()
-                                .setRoundId(effect.roundId())
-                                .setLimit(1)
-                                .build()))
-                .getTerms()
-                .getWindow();
+    /** After a site recovery, the id of the effect's pledge or round can return with another window. */
+    private boolean hasCurrentWindow(CertifiedEffect effect, Pledge pledge) {
+        Window window = pledge.getTerms().hasWindow()
+                ? pledge.getTerms().getWindow()
+                : await(client.withoutReceiptVerification()
+                                .getRound(GetRoundRequest.newBuilder()
+                                        .setRoundId(effect.roundId())
+                                        .setLimit(1)
+                                        .build()))
+                        .getTerms()
+                        .getWindow();
         return truncateToSecond(window.getStartMillis()).equals(effect.start())
                 && truncateToSecond(window.getEndMillis()).equals(effect.end());
     }

@@ -39,7 +39,7 @@ final class RunVerifier {
     void collectObservations(PledgeSender sender) {
         history.recordSeries(workload.pledges().size(), this::createReply);
         resendPledges(sender);
-        waitUntilQuiescent();
+        waitUntilQuiescent(clients);
         readRounds();
     }
 
@@ -79,7 +79,7 @@ final class RunVerifier {
     }
 
     /** An idle organization produces no blocks. If that never happens, the checker reports what is unfinished. */
-    private void waitUntilQuiescent() {
+    static void waitUntilQuiescent(ClusterClients clients) {
         List<Long> previousHeights = List.of();
         for (int poll = 0; poll < MAX_QUIESCENCE_POLL_COUNT; poll++) {
             List<Long> heights = IntStream.range(0, clients.getOrganizationCount())

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             SoakCommand.class,
             PathsCommand.class,
             FleetCommand.class,
+            DayCommand.class,
             RecoveryCommand.class,
             GrowthCommand.class,
             CensusCommand.class,

@@ -119,11 +119,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (directory != null) {
-            for (String option : NEW_CLUSTER_OPTIONS) {
-                if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
-                    throw new IllegalArgumentException(option + " describes a new cluster, so it contradicts --dir");
-                }
-            }
+            refuseNewClusterOptions(spec);
             return runOn(Cluster.open(directory), /* temporary= */ false);
         }
         ClusterSpec shape = new ClusterSpec(
@@ -134,6 +130,14 @@ abstract class WorkloadCommand implements Callable<Integer> {
             temporary.getCluster().setLaunchSettings(LaunchSettings.getDefaultInstance());
             launchOptions.applyTo(temporary.getCluster());
             return runOn(temporary.getCluster(), /* temporary= */ true);
+        }
+    }
+
+    static void refuseNewClusterOptions(CommandSpec spec) {
+        for (String option : NEW_CLUSTER_OPTIONS) {
+            if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw new IllegalArgumentException(option + " describes a new cluster, so it contradicts --dir");
+            }
         }
     }
 

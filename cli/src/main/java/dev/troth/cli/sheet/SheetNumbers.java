@@ -1,5 +1,6 @@
-package dev.troth.cli.resource;
+package dev.troth.cli.sheet;
 
+import dev.troth.protocol.json.InputErrors;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a non-negative number as a spreadsheet displays it in any locale, and refuses to guess. */
-final class SheetNumbers {
+public final class SheetNumbers {
     private static final Pattern POINT_FORM = compileForm("\\.", ",");
     private static final Pattern COMMA_FORM = compileForm(",", "\\.");
 
@@ -28,7 +29,7 @@ final class SheetNumbers {
                 + "([0-9]+))?");
     }
 
-    static List<BigDecimal> listReadings(String text, @Nullable Character decimalMark) {
+    public static List<BigDecimal> listReadings(String text, @Nullable Character decimalMark) {
         return Stream.of('.', ',')
                 .filter(mark -> decimalMark == null || mark.equals(decimalMark))
                 .map(mark -> (mark == '.' ? POINT_FORM : COMMA_FORM).matcher(text))
@@ -40,8 +41,27 @@ final class SheetNumbers {
                 .toList();
     }
 
+    /**
+     * Returns the cell's number times 10 to the power of {@code exponent}, which must be a whole number of {@code unit}.
+     *
+     * @throws IllegalArgumentException with a message that starts with {@code column} and the cell
+     */
+    public static long parseWhole(
+            String column, String cell, @Nullable Character decimalMark, int exponent, String unit) {
+        try {
+            return removeFloatResidue(parse(cell, decimalMark).movePointRight(exponent))
+                    .longValueExact();
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(column + " " + InputErrors.quote(cell) + " " + e.getMessage(), e);
+        } catch (ArithmeticException e) {
+            throw new IllegalArgumentException(
+                    column + " " + InputErrors.quote(cell) + " is not a whole number of " + unit + " that fits 64 bits",
+                    e);
+        }
+    }
+
     /** Rounds {@code kw} if only binary floating point keeps it from a whole number, as in 1200.0000000000002. */
-    static BigDecimal removeFloatResidue(BigDecimal kw) {
+    private static BigDecimal removeFloatResidue(BigDecimal kw) {
         BigDecimal rounded = kw.setScale(0, RoundingMode.HALF_EVEN);
         boolean isResidue = kw.scale() >= MIN_RESIDUE_SCALE
                 && kw.subtract(rounded).abs().compareTo(rounded.multiply(MAX_RELATIVE_RESIDUE)) <= 0;
@@ -49,7 +69,7 @@ final class SheetNumbers {
     }
 
     /** @throws IllegalArgumentException if {@code text} has no reading, or has two and {@code decimalMark} is null */
-    static BigDecimal parse(String text, @Nullable Character decimalMark) {
+    private static BigDecimal parse(String text, @Nullable Character decimalMark) {
         List<BigDecimal> readings = listReadings(text, decimalMark);
         if (readings.isEmpty()) {
             throw new IllegalArgumentException(

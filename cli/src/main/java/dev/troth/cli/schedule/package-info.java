@@ -1,0 +1,2 @@
+/** Opens recurring rounds from a template. */
+package dev.troth.cli.schedule;
