@@ -31,3 +31,30 @@ Two guesses were wrong. The throttle for a lagging state store never acted: ever
 jcmd PID JFR.start settings=profile jdk.ExecutionSample#period=5ms
 jfr print --events dev.troth.BlockStage FILE    # each block's prepare, fold, seal, publish and checkpoint
 ```
+
+## A second trace, with the first cohorts
+
+Commit 8a627386 had deferred holds, postponed summaries and closing blocks that are proposed together. Its hosts were quiet, and all 2 million pledges arrived. It was the first gate since the start, and its history was not checked.
+The typical effect took 2.9 s, and the p99 7.5 s.
+
+| Cores of the 224, from the deadline | -10 to -5 s | -1 to 0 | 0 to 1 | 2 to 4 |
+| --- | --- | --- | --- | --- |
+| The replicas' workers | 4 | 36 | 60 | 31 |
+| Their network threads, with small blocks | 20 | 44 | 48 | 47 |
+| Their compilers | 5 | 21 | 52 | 28 |
+| Idle | 167 | 85 | 20 | 76 |
+
+The busiest home's fold was saturated from 1 s before the deadline. Early requests and grants took 950 ms of it, so the last probes were late, and the closing blocks found stale owners.
+Other homes' entries then kept its lag above the freshness limit, while it evaluated its rounds again (32% of its samples) and ended holds (15%).
+
+### The compilers
+
+They take a quarter of all cores at the first gate. The executor's benchmark was run after the warm-up, with a replica's options: the busiest organization, 12,500 plain rounds, two processes for each row.
+
+| C2 | Compilers from 1.1 s before to 2.9 s after the first gate, ms | First 300 ms of the first gate, µs a round | Of the second |
+| --- | --- | --- | --- |
+| **Default** | 483, 574 | 17.6, 16.9 | 14.9, 15.3 |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 170, 190 | 19.7, 18.0 | 20.5, 18.4 |
+
+Compiling every branch in advance avoids most recompilation, but the code is slower even at the first gate. It is not used. The warm-up covers the executor to within 15%, and that explains about half of a replica's compile time.
+A lower priority for C2's threads was not tried. It would free at most a fifth of the cores, at one gate, and a starved compiler can delay a safepoint.
