@@ -42,7 +42,8 @@ final class ClosureChecker {
         }
     }
 
-    private static final long SUMMARY_DELAY_MILLIS = 1_000;
+    /** Includes the 6 s for which a common deadline may be closing. */
+    private static final long SUMMARY_DELAY_MILLIS = 7_000;
 
     private final OrganizationModel organization;
     private final BlockContext block;

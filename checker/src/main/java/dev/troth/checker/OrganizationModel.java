@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 
 /** Reads one organization's log, checks what can be checked from it alone, and keeps the facts for the other checks. */
 final class OrganizationModel {
-    private static final long MAX_HOLD_DELAY_MILLIS = 1_500;
+    /** Includes the 6 s for which a common deadline may be closing. */
+    private static final long MAX_HOLD_DELAY_MILLIS = 7_500;
 
     /** The messages received from one organization. */
     private record InboundStream(String sender, BitSet appliedSequences) {}

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,7 +66,7 @@ public final class ParticipationHost {
     private final List<String> unindexedIds = new ArrayList<>();
 
     private final long maxRoundBytes;
-    private final int minCommonDeadlineRoundCount;
+    private final UndecidedCounts undecidedCounts;
     /** Of the undecided rounds, by home. */
     private final Map<String, RoundBudget> budgets = new HashMap<>();
 
@@ -107,7 +106,7 @@ public final class ParticipationHost {
         resourceIds = resources::getId;
         this.decidedCount = decidedCount;
         this.maxRoundBytes = maxRoundBytes;
-        minCommonDeadlineRoundCount = resources.getLimits().minCommonDeadlineRoundCount();
+        undecidedCounts = new UndecidedCounts(resources.getLimits().minCommonDeadlineRoundCount());
         decided = new WriteOnceIndex<>(
                 Table.DECIDED_ROUND,
                 DecidedRoundRow.parser(),
@@ -225,6 +224,7 @@ public final class ParticipationHost {
         updates.add(RoundUpdates.createOutcome(
                 round.getId(), round.getTerms(), Objects.requireNonNull(round.getOutcome()), isParticipant(round)));
         newlyDecided.add(round);
+        undecidedCounts.removeRound(round.getTerms().getDeadlineMillis());
         if (log.getRules().has(Feature.RETIREMENT)) {
             deliveryEnd.addRound(round, !log.getRules().has(Feature.COMMITTED_DELIVERY_END));
         }
@@ -300,27 +300,8 @@ public final class ParticipationHost {
         return getUndecidedAfter(deadlineMillis, LOWEST_ROUND_ID);
     }
 
-    /** Returns whether so many undecided rounds, of any home, have this deadline that closing them takes several blocks. */
-    public boolean isCommonDeadline(long deadlineMillis) {
-        return findCommonDeadline(deadlineMillis, deadlineMillis).isPresent();
-    }
-
-    /** Returns the first {@linkplain #isCommonDeadline common deadline} from {@code minMillis} to {@code maxMillis}. */
-    public OptionalLong findCommonDeadline(long minMillis, long maxMillis) {
-        long previousMillis = minMillis;
-        int roundCount = 0;
-        for (Participation round : getUndecidedFrom(minMillis)) {
-            long deadlineMillis = round.getTerms().getDeadlineMillis();
-            if (deadlineMillis > maxMillis) {
-                break;
-            }
-            roundCount = deadlineMillis == previousMillis ? roundCount + 1 : 1;
-            if (roundCount == minCommonDeadlineRoundCount) {
-                return OptionalLong.of(deadlineMillis);
-            }
-            previousMillis = deadlineMillis;
-        }
-        return OptionalLong.empty();
+    public UndecidedCounts getUndecidedCounts() {
+        return undecidedCounts;
     }
 
     /** Returns the estimated memory of the undecided rounds, without pledges. */
@@ -386,6 +367,7 @@ public final class ParticipationHost {
 
     private void addUndecided(Participation round) {
         undecided.add(round);
+        undecidedCounts.addRound(round.getTerms().getDeadlineMillis());
         getBudget(round.getHomeId()).addRound(round.getTerms());
     }
 

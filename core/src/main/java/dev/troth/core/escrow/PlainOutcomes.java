@@ -25,19 +25,12 @@ final class PlainOutcomes {
     private static final ClosureEntry NO_ENTRY = ClosureEntry.getDefaultInstance();
 
     private final EventLog log;
-    private final Resources resources;
     private final ParticipationHost participations;
     private final EscrowRecorder recorder;
     private final HomeMonitor homeMonitor;
 
-    PlainOutcomes(
-            EventLog log,
-            Resources resources,
-            ParticipationHost participations,
-            EscrowRecorder recorder,
-            HomeMonitor homeMonitor) {
+    PlainOutcomes(EventLog log, ParticipationHost participations, EscrowRecorder recorder, HomeMonitor homeMonitor) {
         this.log = log;
-        this.resources = resources;
         this.participations = participations;
         this.recorder = recorder;
         this.homeMonitor = homeMonitor;

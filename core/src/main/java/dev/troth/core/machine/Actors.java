@@ -70,7 +70,7 @@ final class Actors {
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 Limits.MAX_OFFER_BYTES_PER_HOME,
                 machineRow,
-                participations::isCommonDeadline);
+                participations.getUndecidedCounts()::isCommonDeadline);
         registry = new RegistryHost(organizationId, store, log, streams, organization, new ResourceUsage(resources));
         forwarding = new OutcomeForwarding(organizationId, log, streams, participations);
         summaries = new PostponedSummaries(limits.maxImmediateAppliedCount());
@@ -88,7 +88,19 @@ final class Actors {
     long getNextTimerMillis() {
         return Math.min(
                 rounds.getScheduler().getNextTimerMillis(),
-                Math.min(escrow.getNextTimerMillis(), summaries.getNextDueMillis()));
+                Math.min(escrow.getNextTimerMillis(), Math.min(getNextHoldEndMillis(), getNextSummaryMillis())));
+    }
+
+    long getNextHoldEndMillis() {
+        return postponePastClosing(escrow.getNextHoldEndMillis());
+    }
+
+    long getNextSummaryMillis() {
+        return postponePastClosing(summaries.getNextDueMillis());
+    }
+
+    private long postponePastClosing(long dueMillis) {
+        return participations.getUndecidedCounts().postponePastClosing(dueMillis, summaries.getCount());
     }
 
     void captureChanges(long height, List<RowSource> sources) {

@@ -1,6 +1,6 @@
 package dev.troth.core.machine;
 
-import dev.troth.core.escrow.ParticipationHost;
+import dev.troth.core.escrow.UndecidedCounts;
 
 /**
  * Finds the common deadline, of any homes, that is imminent or whose outcomes are still arriving. The result only schedules
@@ -13,19 +13,16 @@ final class CommonDeadlineMonitor {
     /** Other organizations are still applying the outcomes when this one has finished. */
     private static final long MIN_AGE_MILLIS = 500;
 
-    /** Rounds that are undecided for longer wait for a slow peer, and not for a processor. */
-    private static final long MAX_AGE_MILLIS = 6_000;
-
     private long deadlineMillis;
     private long nextSampleMillis;
 
     /** Returns 0 if there is no such deadline. */
-    long findDeadlineMillis(ParticipationHost participations, long nowMillis) {
+    long findDeadlineMillis(UndecidedCounts counts, long nowMillis) {
         boolean hasJustPassed = deadlineMillis <= nowMillis && nowMillis < deadlineMillis + MIN_AGE_MILLIS;
         if (nowMillis >= nextSampleMillis && !hasJustPassed) {
             nextSampleMillis = nowMillis + SAMPLE_INTERVAL_MILLIS;
-            deadlineMillis = participations
-                    .findCommonDeadline(nowMillis - MAX_AGE_MILLIS, nowMillis + HORIZON_MILLIS)
+            deadlineMillis = counts.findCommonDeadline(
+                            nowMillis - UndecidedCounts.MAX_CLOSING_MILLIS, nowMillis + HORIZON_MILLIS)
                     .orElse(0);
         }
         return deadlineMillis;

@@ -1,6 +1,7 @@
 package dev.troth.core.machine;
 
 import dev.troth.core.escrow.Participation;
+import dev.troth.core.escrow.UndecidedCounts;
 import dev.troth.core.round.PreparedDecision;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,6 +37,11 @@ final class DecisionPreparer {
 
     /** Passes halve the time to the deadline, so a round that keeps getting pledges is solved at most about 10 times. */
     private void beginPass(Actors actors, long nowMillis) {
+        UndecidedCounts counts = actors.participations.getUndecidedCounts();
+        if (counts.findCommonDeadline(nowMillis + 1, nowMillis + HORIZON_MILLIS).isEmpty()) {
+            nextPassMillis = nowMillis + MAX_PASS_INTERVAL_MILLIS;
+            return;
+        }
         long intervalMillis = MAX_PASS_INTERVAL_MILLIS;
         long deadlineMillis = 0;
         boolean isCommon = false;
@@ -43,7 +49,7 @@ final class DecisionPreparer {
         for (Participation round : actors.participations.getUndecidedFrom(nowMillis + 1)) {
             if (round.getTerms().getDeadlineMillis() != deadlineMillis) {
                 deadlineMillis = round.getTerms().getDeadlineMillis();
-                isCommon = actors.participations.isCommonDeadline(deadlineMillis);
+                isCommon = counts.isCommonDeadline(deadlineMillis);
             }
             if (deadlineMillis > nowMillis + HORIZON_MILLIS || ++roundCount > MAX_ROUNDS_PER_PASS) {
                 break;

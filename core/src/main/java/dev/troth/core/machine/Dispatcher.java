@@ -111,7 +111,9 @@ final class Dispatcher {
     }
 
     void fireTimers() {
-        actors.summaries.applyDue(actors.log.getTimeMillis(), input.getTimerWork(), this::deliverOutcome);
+        if (actors.getNextSummaryMillis() <= actors.log.getTimeMillis()) {
+            actors.summaries.applyDue(actors.log.getTimeMillis(), input.getTimerWork(), this::deliverOutcome);
+        }
         actors.registry.runPendingSteps(input.inbox.getFederation());
         deliverLocalMessages();
         if (input.block.getCheckpoint() || actors.organization.getRetirements().findRetiringId() != null) {
@@ -124,7 +126,9 @@ final class Dispatcher {
             RetirementSteps.endWaits(actors, input.getTimerWork());
             deliverLocalMessages();
         }
-        actors.escrow.endDueHolds(input.getTimerWork());
+        if (actors.getNextHoldEndMillis() <= actors.log.getTimeMillis()) {
+            actors.escrow.endDueHolds(input.getTimerWork());
+        }
         actors.escrow.declineDueEffects(StateMachine.DEFAULT_TIMER_WORK);
         actors.escrow.expireAcknowledgements(StateMachine.DEFAULT_TIMER_WORK);
         exchangeLocalMessages();

@@ -137,7 +137,7 @@ public final class StateMachine {
                 actors.participations.endBlock(),
                 actors.forwarding.listUnforwarded(),
                 getNextTimerMillis(),
-                deadlineMonitor.findDeadlineMillis(actors.participations, timeMillis),
+                deadlineMonitor.findDeadlineMillis(actors.participations.getUndecidedCounts(), timeMillis),
                 actors.rounds.findClosingBacklog(),
                 actors.rounds.getScheduler().listNextTimersMillis(),
                 nextKeySet,

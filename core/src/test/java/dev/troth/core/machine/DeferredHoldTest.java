@@ -33,6 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The time between an outcome of rules version 6 and the end of its holds. Each checkpoint is followed by a restart. */
 class DeferredHoldTest extends Scenario {
@@ -85,6 +87,24 @@ class DeferredHoldTest extends Scenario {
         assertThat(Promises.checkHistory(federation, checker -> checker.withSettledBy(0))
                         .violations())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 3500", "60000, 6100"})
+    void endsNoHoldWhileAnotherHomeIsClosingForUpToSixSeconds(long pauseMillis, long expectedDelayMillis) {
+        openRound("home:prompt", createRoundTerms(10));
+        openRound("west:slow", createRoundTerms(10));
+        submitAccepted("home:prompt", "winner", createFirm("east:plant", 10));
+        federation.pause("west", DEADLINE + pauseMillis);
+        federation.runUntil(DEADLINE + Math.min(pauseMillis, 6_000) - 100);
+        federation.storeCheckpoints();
+
+        assertThat(listEffects("east")).hasSize(1);
+        assertThat(listLoggedResolutions()).isEmpty();
+
+        federation.runUntil(DEADLINE + expectedDelayMillis);
+
+        assertThat(listLoggedResolutions()).containsExactly("winner");
     }
 
     @Test

@@ -12,7 +12,7 @@ public final class FleetWorkload {
 
     private FleetWorkload() {}
 
-    /** @param tail the time from the deadline to the workload's end */
+    /** Returns a workload that ends {@code tail} after the deadline. */
     public static Workload create(int deviceCount, int pledgesPerSecond, Duration tail) {
         long intervalNanos = Duration.ofSeconds(1).toNanos() / pledgesPerSecond;
         long deadlineNanos = Duration.ofSeconds(deviceCount / pledgesPerSecond)

@@ -32,6 +32,7 @@ public final class PostponedSummaries {
 
     private final int maxImmediateCount;
     private final Deque<Burst> bursts = new ArrayDeque<>();
+    private long summaryCount;
 
     /** @param maxImmediateCount of the consecutive summaries that are no burst */
     public PostponedSummaries(int maxImmediateCount) {
@@ -42,6 +43,7 @@ public final class PostponedSummaries {
     public void addSummaries(
             BystanderSummaries summaries, long height, long nowMillis, ObjLongConsumer<ScannedOutcome> applier) {
         Burst burst = new Burst(summaries, height, nowMillis + DELAY_MILLIS);
+        summaryCount += summaries.indexes().size();
         if (summaries.indexes().size() > maxImmediateCount) {
             bursts.addLast(burst);
         } else {
@@ -51,6 +53,10 @@ public final class PostponedSummaries {
 
     public boolean isEmpty() {
         return bursts.isEmpty();
+    }
+
+    public long getCount() {
+        return summaryCount;
     }
 
     public long getNextDueMillis() {
@@ -82,10 +88,11 @@ public final class PostponedSummaries {
     }
 
     /** Returns the number of summaries that it applied. */
-    private static int applyBurst(Burst burst, long maxCount, ObjLongConsumer<ScannedOutcome> applier) {
+    private int applyBurst(Burst burst, long maxCount, ObjLongConsumer<ScannedOutcome> applier) {
         BystanderSummaries summaries = burst.summaries;
         ClosureScanner scanner = new ClosureScanner(summaries.sender());
         int count = (int) Math.min(maxCount, summaries.indexes().size() - burst.appliedCount);
+        summaryCount -= count;
         for (int remaining = count; remaining > 0; remaining--) {
             int index = summaries.indexes().getInt(burst.appliedCount++);
             scanner.scanMessage(summaries.messages(), index);
