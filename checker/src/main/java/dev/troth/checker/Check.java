@@ -60,6 +60,8 @@ public enum Check {
     STAND_DOWN,
     /** No decision, call or acceptance breaks {@code max_kw}, {@code max_price_per_mwh} or {@code zones}. */
     HARD_LIMITS,
+    /** A day's attempts follow the protocol, and its totals, its cost and its lower bound are true. */
+    MARKET_DAY,
     /** A round is abandoned only if its home is retired, what the home could commit stays consumed, and the audience is warned. */
     RETIREMENT,
     /** Every member applies the same changes, each once and with enough signatures, and a suspension takes effect. */

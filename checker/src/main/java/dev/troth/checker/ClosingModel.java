@@ -134,6 +134,12 @@ final class ClosingModel {
                 : hasFreshAnswer(organizationId, decidedMillis);
     }
 
+    boolean isFreshFor(String organizationId, long sinceMillis) {
+        return organizationId.equals(round.homeId)
+                || !Terms.confirmsFirmPledges(round.terms)
+                || hasFreshAnswer(organizationId, sinceMillis);
+    }
+
     boolean hasRecentAnswer(String organizationId) {
         return organizationId.equals(round.homeId)
                 || !Terms.confirmsFirmPledges(round.terms)

@@ -82,7 +82,8 @@ final class ClosureChecker {
     /** Removes the round's parts from {@code sentParts}. */
     private void checkDecision(RoundModel round, RoundDecided decision, Map<ClosureDecoder.Key, Part> sentParts) {
         Map<String, ExpectedEntry> expectedByOwner = splitDecision(round, decision);
-        Outcome summary = Outcome.newBuilder().setSummary(decision.getSummary()).build();
+        Outcome.Builder shared = Outcome.newBuilder().setSummary(decision.getSummary());
+        Outcome summary = (decision.hasDay() ? shared.setDay(decision.getDay()) : shared).build();
         String roundName = Identifiers.getName(round.id);
         for (String memberId : round.audience) {
             ClosureDecoder.Key key = new ClosureDecoder.Key(memberId, roundName);

@@ -4,12 +4,16 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the largest set of pledges that satisfies its members' conditions, by the definition: remove a member whose
@@ -18,6 +22,9 @@ import java.util.function.IntToLongFunction;
 final class ConditionOracle {
     private final String product;
     private final boolean capped;
+    /** Null without {@code intervals}. */
+    private final @Nullable DayIntervals intervals;
+
     private final RulesVersion version;
     private final List<Offer> offers;
     private final Map<String, Integer> indexesById;
@@ -26,7 +33,8 @@ final class ConditionOracle {
 
     ConditionOracle(RoundTerms terms, RulesVersion version, List<Offer> offers, Map<String, Integer> indexesById) {
         this.product = Terms.getProduct(terms.getProduct());
-        this.capped = terms.getCapKw() != 0;
+        this.capped = terms.getCapKw() != 0 || Terms.needsSolver(terms);
+        this.intervals = terms.hasIntervals() ? new DayIntervals(terms) : null;
         this.version = version;
         this.offers = offers;
         this.indexesById = indexesById;
@@ -48,6 +56,9 @@ final class ConditionOracle {
         if (!hasConditions) {
             return (BitSet) candidates.clone();
         }
+        if (intervals != null) {
+            return solveByInterval(intervals, candidates, amountKw);
+        }
         Members members = new Members(candidates, amountKw);
         // Alternating the direction removes a long chain of references in two passes, whichever way it points.
         boolean ascending = true;
@@ -63,6 +74,35 @@ final class ConditionOracle {
             }
         }
         return members.indexes;
+    }
+
+    private BitSet solveByInterval(DayIntervals day, BitSet candidates, IntToLongFunction amountKw) {
+        var members = new IntervalMembers(day, candidates, amountKw);
+        for (boolean changed = true; changed; ) {
+            changed = false;
+            for (int index = candidates.nextSetBit(0); index >= 0; index = candidates.nextSetBit(index + 1)) {
+                if (members.indexes.get(index) && !members.satisfies(index)) {
+                    members.update(index, -1);
+                    changed = true;
+                }
+            }
+        }
+        return members.indexes;
+    }
+
+    /** As {@link #matchHoldingBeside(BitSet)}, in each interval of the joining pledge, with {@code others} at {@code amountKw}. */
+    IntPredicate matchHoldingBeside(DayIntervals day, BitSet others, IntToLongFunction amountKw) {
+        if (!hasConditions) {
+            return _ -> true;
+        }
+        var members = new IntervalMembers(
+                day, others, index -> others.get(index) ? amountKw.applyAsLong(index) : getOfferedKw(index));
+        return index -> {
+            members.update(index, 1);
+            boolean holds = members.satisfies(index);
+            members.update(index, -1);
+            return holds;
+        };
     }
 
     /** Returns a test for whether the condition of a pledge outside {@code others} would hold if it alone joined them. */
@@ -91,7 +131,18 @@ final class ConditionOracle {
     }
 
     long getTotalKw(BitSet members, IntToLongFunction amountKw) {
-        return members.stream().filter(this::addsToTotal).mapToLong(amountKw).sum();
+        return intervals != null
+                ? Collections.max(listIntervalKw(intervals, members, amountKw))
+                : members.stream().filter(this::addsToTotal).mapToLong(amountKw).sum();
+    }
+
+    List<Long> listIntervalKw(DayIntervals day, BitSet members, IntToLongFunction amountKw) {
+        long[] totalsKw = new long[day.getCount()];
+        members.stream()
+                .filter(this::addsToTotal)
+                .forEach(index -> day.streamIntervals(offers.get(index).getTerms())
+                        .forEach(interval -> totalsKw[interval] += amountKw.applyAsLong(index)));
+        return Arrays.stream(totalsKw).boxed().toList();
     }
 
     boolean addsToTotal(int index) {
@@ -102,8 +153,34 @@ final class ConditionOracle {
         return offers.get(index).getTerms().getKw();
     }
 
-    private final class Members {
+    /** The sums of an interval count the pledges that cover it, while a required pledge can be in any. */
+    private final class IntervalMembers {
         final BitSet indexes = new BitSet();
+        private final DayIntervals day;
+        private final List<Members> sums;
+
+        IntervalMembers(DayIntervals day, BitSet candidates, IntToLongFunction amountKw) {
+            this.day = day;
+            sums = Stream.generate(() -> new Members(indexes, new BitSet(), amountKw))
+                    .limit(day.getCount())
+                    .toList();
+            candidates.stream().forEach(index -> update(index, 1));
+        }
+
+        void update(int index, int sign) {
+            day.streamIntervals(offers.get(index).getTerms())
+                    .forEach(interval -> sums.get(interval).update(index, sign));
+        }
+
+        boolean satisfies(int index) {
+            PledgeTerms terms = offers.get(index).getTerms();
+            return day.streamIntervals(terms)
+                    .allMatch(interval -> sums.get(interval).satisfies(terms.getCondition()));
+        }
+    }
+
+    private final class Members {
+        final BitSet indexes;
         private final IntToLongFunction amountKw;
         private final Map<String, Long> totalKwByZone = new HashMap<>();
         private final Map<String, Integer> pledgeCountsByResource = new HashMap<>();
@@ -111,6 +188,11 @@ final class ConditionOracle {
         private long totalKw;
 
         Members(BitSet candidates, IntToLongFunction amountKw) {
+            this(new BitSet(), candidates, amountKw);
+        }
+
+        Members(BitSet indexes, BitSet candidates, IntToLongFunction amountKw) {
+            this.indexes = indexes;
             this.amountKw = amountKw;
             candidates.stream().forEach(index -> update(index, 1));
         }

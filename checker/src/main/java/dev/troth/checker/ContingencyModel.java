@@ -115,7 +115,7 @@ final class ContingencyModel {
     boolean awaitsStandbyOwner(HomeModel home) {
         return awaitsOverdueOwner(home)
                 || (terms.getStandbyKw() != 0
-                        && (terms.getMaxKw() != 0 || hasConditionalStandby())
+                        && (terms.getMaxKw() != 0 || round.day != null || hasConditionalStandby())
                         && round.pledges.stream()
                                 .anyMatch(pledge -> pledge.isCallable() && home.probes.isAwaited(pledge.organizationId))
                         && canCall(home.timeMillis)
@@ -125,6 +125,9 @@ final class ContingencyModel {
     /** Since version 5, a false condition of an expected effect is a reason for a call too. */
     private boolean hasShortfall() {
         RoundSolver solver = round.getSolver();
+        if (round.day != null) {
+            return solver.missesTarget(solveExpected(), terms.getWindow());
+        }
         long holdingKw = solver.sumCalledKw(solveExpected());
         return holdingKw < terms.getTargetKw()
                 || (round.blockVersion.includesVersion5()
@@ -178,6 +181,7 @@ final class ContingencyModel {
     private Optional<StandbyOracle> createOracle() {
         ClosingModel closing = round.closing;
         if (closing == null
+                || round.day != null
                 || !round.blockVersion.includesVersion5()
                 || !findSilentOwnerIds().isEmpty()
                 || (hasConditionalStandby() && round.pledges.stream().anyMatch(round::isExcludedFromConditions))
@@ -258,6 +262,9 @@ final class ContingencyModel {
             return;
         }
         retained.forEach(pledge -> pledge.retained = true);
+        if (round.day != null) {
+            return;
+        }
         round.pledges.forEach(
                 pledge -> pledge.silent = pledge.isCommitted() && !closing.isFresh(pledge.organizationId));
         Predicate<HomePledge> isEligible = pledge ->
@@ -292,6 +299,10 @@ final class ContingencyModel {
         if (!canCall(timeMillis) || !hasShortfall()) {
             violations.add(STANDBY, "round %s called at %d, too late or without a shortfall", round.id, timeMillis);
         }
+        if (round.day != null) {
+            applyCallByInterval(createDayChecker(round.day, timeMillis), called, call, timeMillis);
+            return;
+        }
         boolean hasAlternative =
                 solver.sumCalledKw(solveExpected()) < terms.getTargetKw() && canAvoidOverdueOwners(timeMillis);
         long[] callKw = new long[round.pledges.size()];
@@ -310,13 +321,7 @@ final class ContingencyModel {
         if (call.getDisplacedNumbersCount() > 0) {
             applyDisplacement(listPledges(call.getDisplacedNumbersList()), callKw);
         }
-        for (int position = 0; position < called.size(); position++) {
-            HomePledge pledge = called.get(position);
-            pledge.disposition = DISPOSITION_COMMITTED;
-            pledge.committedKw = call.getCalledKw(position);
-            pledge.activated = true;
-            pledge.dispatchMillis = timeMillis;
-        }
+        commitCalled(called, call, timeMillis);
         BitSet expected = solveExpected();
         for (HomePledge pledge : called) {
             if (!expected.get(pledge.number - 1)
@@ -347,6 +352,41 @@ final class ContingencyModel {
                                 .anyMatch(pledge -> createCallOrder().compare(pledge, last) < 0))) {
             violations.add(STANDBY, "round %s called %s needlessly or out of merit order", round.id, last.getId());
         }
+    }
+
+    private void applyCallByInterval(
+            DayStandbyChecker checker, List<HomePledge> called, StandbyCall call, long timeMillis) {
+        checker.checkNeed(called, ContingencyModel::isExpected);
+        BitSet holding = round.getSolver().solveCalled(HomePledge::isLive);
+        for (HomePledge pledge : listPledges(call.getDisplacedNumbersList())) {
+            if (holding.get(pledge.number - 1) || !pledge.isLive()) {
+                violations.add(STANDBY, "round %s displaced an effect that holds", round.id);
+            }
+            pledge.displaced = true;
+        }
+        commitCalled(called, call, timeMillis);
+        checker.checkCall(called, call);
+        ClosingModel closing = Objects.requireNonNull(round.closing);
+        if (canCall(timeMillis + ProbeModel.TOLERANCE_MILLIS)
+                && called.stream()
+                        .map(pledge -> pledge.organizationId)
+                        .anyMatch(id -> !closing.isOverdue(id) && !closing.hasRecentAnswer(id))) {
+            violations.add(STANDBY, "round %s spent its limits on an owner that is not fresh", round.id);
+        }
+    }
+
+    private static void commitCalled(List<HomePledge> called, StandbyCall call, long timeMillis) {
+        for (int position = 0; position < called.size(); position++) {
+            HomePledge pledge = called.get(position);
+            pledge.disposition = DISPOSITION_COMMITTED;
+            pledge.committedKw = call.getCalledKw(position);
+            pledge.activated = true;
+            pledge.dispatchMillis = timeMillis;
+        }
+    }
+
+    private DayStandbyChecker createDayChecker(DayModel day, long timeMillis) {
+        return new DayStandbyChecker(round, day, standDown, timeMillis, violations);
     }
 
     /** Returns whether the call has missed the target, or meets it with {@code uncalled} in place of {@code called}. */
@@ -421,7 +461,9 @@ final class ContingencyModel {
     }
 
     private void applyRelease(List<HomePledge> released, long timeMillis) {
-        if (canCall(timeMillis) || !released.stream().allMatch(HomePledge::isCallable)) {
+        boolean haveEnded =
+                round.day != null && released.stream().allMatch(createDayChecker(round.day, timeMillis)::hasEnded);
+        if ((canCall(timeMillis) && !haveEnded) || !released.stream().allMatch(HomePledge::isCallable)) {
             violations.add(
                     STANDBY, "round %s released a pledge that is not on standby or can still be called", round.id);
         }
@@ -451,7 +493,9 @@ final class ContingencyModel {
     private void applyStandDown(StandDown order, long timeMillis) {
         boolean hasCause = !order.getEndedBy().isEmpty()
                 || (canCancel(timeMillis)
-                        && sumIssuableKw(Map.of()) < terms.getRequiredKw()
+                        && (round.day == null
+                                ? sumIssuableKw(Map.of()) < terms.getRequiredKw()
+                                : createDayChecker(round.day, timeMillis).missesRequiredKw())
                         && !canRestore(terms.getRequiredKw(), timeMillis));
         if (!hasCause
                 || order.getAtMillis() < timeMillis
@@ -463,8 +507,15 @@ final class ContingencyModel {
     }
 
     private void checkNotice(long remainingKw, long timeMillis) {
-        if (remainingKw < terms.getRequiredKw() && canCancel(timeMillis)) {
+        DayStandbyChecker dayChecker = round.day == null ? null : createDayChecker(round.day, timeMillis);
+        if ((dayChecker == null ? remainingKw < terms.getRequiredKw() : dayChecker.missesRequiredKw())
+                && canCancel(timeMillis)) {
             violations.add(STAND_DOWN, "round %s did not stand down with remaining_kw=%d", round.id, remainingKw);
+        }
+        if (dayChecker != null) {
+            dayChecker.checkNothingIsCallable(
+                    canCall(timeMillis) ? streamUnconditionalStandby().toList() : List.of());
+            return;
         }
         if (remainingKw < terms.getTargetKw()
                 && canCall(timeMillis)

@@ -6,9 +6,12 @@ import static dev.troth.proto.NoticeReason.NOTICE_REASON_TARGET_LOST;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.proto.NoticeReason;
+import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -74,7 +77,7 @@ final class DependencyChecker {
             String problem) {
         RoundSolver solver = round.getSolver();
         BitSet holding = solver.solveCalled(isDependable);
-        boolean missesTarget = restsOnTarget && solver.sumCalledKw(holding) < round.terms.getTargetKw();
+        Map<Window, Boolean> missesByWindow = new HashMap<>();
         for (HomePledge pledge : pledges) {
             LocalPledge local = federation.findLocalPledge(pledge.organizationId, pledge.name);
             if (local == null || !local.effectIssued || local.isCancelled()) {
@@ -86,6 +89,8 @@ final class DependencyChecker {
                     || notices.contains(NOTICE_REASON_CONDITION_LOST)) {
                 continue;
             }
+            boolean missesTarget = restsOnTarget
+                    && missesByWindow.computeIfAbsent(local.window, window -> solver.missesTarget(holding, window));
             boolean holds = holding.get(pledge.number - 1);
             if (!holds || (missesTarget && !notices.contains(NOTICE_REASON_TARGET_LOST))) {
                 violations.add(

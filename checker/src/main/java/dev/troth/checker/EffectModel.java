@@ -93,7 +93,7 @@ final class EffectModel {
         if (round != null && (pledge.retained || !round.abandonedBy.isEmpty())) {
             round.updateWarningReasons(block);
         }
-        if (round != null && round.missesTarget()) {
+        if (round != null && round.missesTarget(pledge)) {
             changedRounds.add(round);
         }
     }
@@ -152,7 +152,7 @@ final class EffectModel {
         }
         for (Participation round : changedRounds) {
             for (LocalPledge pledge : round.committed) {
-                if (pledge.effectIssued && round.missesTarget()) {
+                if (pledge.effectIssued && round.missesTarget(pledge)) {
                     addNotice(
                             pledge,
                             NOTICE_REASON_TARGET_LOST,
@@ -168,10 +168,14 @@ final class EffectModel {
 
     private void applyNotice(Participation round, Notice notice, long height) {
         round.remainingAmountsKw = Compaction.append(round.remainingAmountsKw, notice.getRemainingKw());
+        if (notice.getIntervalRemainingKwCount() > 0) {
+            round.remainingIntervalKw =
+                    Compaction.append(round.remainingIntervalKw, notice.getIntervalRemainingKwList());
+        }
         changedRounds.add(round);
         Set<Integer> lostNumbers = new HashSet<>(notice.getLostNumbersList());
         for (LocalPledge pledge : round.committed) {
-            if (round.terms.getStandbyKw() != 0 && notice.getRemainingKw() < round.terms.getTargetKw()) {
+            if (round.terms.getStandbyKw() != 0 && round.missesTarget(pledge)) {
                 // A later Notice of this block may restore the target.
                 pledge.addNotice(NOTICE_REASON_TARGET_LOST, LocalPledge.OPTIONAL_HEIGHT);
             }

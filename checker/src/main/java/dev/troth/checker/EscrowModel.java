@@ -240,7 +240,7 @@ final class EscrowModel {
                 event.getPledgeName(),
                 round == null ? event.getRoundId() : round.roundId,
                 resources.computeIfAbsent(resourceId, ResourceModel::new),
-                round == null ? Window.getDefaultInstance() : round.terms.getWindow(),
+                round == null ? Window.getDefaultInstance() : new DayIntervals(round.terms).getWindow(terms),
                 terms,
                 block.getTimeMillis());
         pledgesByRound.computeIfAbsent(pledge.roundId, _ -> new ArrayList<>(2)).add(pledge);
@@ -261,7 +261,13 @@ final class EscrowModel {
             }
         }
         Participation round = participations.get(pledge.roundId);
-        if (!pledge.shared) {
+        if (terms.hasGroup() && round != null) {
+            pledge.resource.pendingReplacements.remove(pledge);
+            pledge.resource.addMember(pledge, new LocalGroup.Key(pledge.roundId, terms.getGroup()), round.terms);
+            if (pledge.predecessor == null || pledge.kw > pledge.predecessor.kw) {
+                checkLimits(pledge.resource, pledge.window, event.getPledgeName());
+            }
+        } else if (!pledge.shared) {
             long replacedKw = pledge.predecessor == null ? 0 : pledge.predecessor.kw;
             claim(event.getPledgeName(), pledge, Math.max(0, pledge.kw - replacedKw));
         } else if (round != null && round.version.includesVersion4()) {
@@ -288,6 +294,7 @@ final class EscrowModel {
             pledge.status = PLEDGE_STATUS_REFUSED;
             pledge.refusalCode = answer.getRefusal().getCode();
             pledge.setClaimedKw(0);
+            pledge.resource.removeMembers(pledge, pledge::equals);
             return;
         }
         pledge.status = PLEDGE_STATUS_ACCEPTED;
@@ -295,7 +302,7 @@ final class EscrowModel {
         if (pledge.claim != null && pledge.isCancelled()) {
             grants.applyDecline(pledge.claim, pledge);
         }
-        if (pledge.predecessor != null) {
+        if (pledge.predecessor != null && pledge.groupKey == null) {
             // A declined predecessor keeps its claim.
             pledge.setClaimedKw(pledge.shared ? 0 : Math.max(0, pledge.kw - pledge.predecessor.claimedKw));
         }
@@ -306,6 +313,12 @@ final class EscrowModel {
         boolean isPending = pledge.status == PLEDGE_STATUS_PENDING;
         boolean isUndecided = round != null && round.isAbandoned();
         long expectedKw = isUndecided && (isPending || !pledge.isCancelled()) ? pledge.claimedKw : 0;
+        if (pledge.groupKey != null && isUndecided && pledge.status != PLEDGE_STATUS_WITHDRAWN) {
+            // The home may have called any member.
+            expectedKw = Math.max(0, pledge.kw - (isPending && pledge.predecessor != null ? pledge.predecessor.kw : 0));
+            pledge.setClaimedKw(expectedKw);
+        }
+        pledge.resource.removeMembers(pledge, pledge::equals);
         if (consumedKw != expectedKw) {
             violations.add(
                     Check.RETIREMENT, "abandoning %s consumed %d kW, expected %d", getId(name), consumedKw, expectedKw);
@@ -343,6 +356,7 @@ final class EscrowModel {
             violations.add(EXACTLY_ONCE, "%s withdrew a pledge that is %s", getId(name), pledge.status);
         }
         pledge.status = PLEDGE_STATUS_WITHDRAWN;
+        pledge.resource.removeMembers(pledge, pledge::equals);
         pledge.resource.lockRequests.remove(pledge);
         pledge.setLocked(false);
         if (!pledge.isCancelled()) {
@@ -407,6 +421,11 @@ final class EscrowModel {
         pledge.deferred = resolved.getDetail().getDeferred();
         pledge.retained = pledge.disposition == Disposition.DISPOSITION_STANDBY;
         long keptKw = pledge.retained ? pledge.kw : pledge.committedKw;
+        if (pledge.groupKey != null) {
+            resolveMember(name, pledge, keptKw);
+            effects.applyResolved(pledge, block);
+            return;
+        }
         // A replacement that was declined with its predecessor claims only the kW above the predecessor's claim.
         long escrowKw =
                 pledge.isCancelled() && !pledge.shared && pledge.predecessor != null && pledge.predecessor.isCancelled()
@@ -445,6 +464,17 @@ final class EscrowModel {
             claim(name, pledge, keptKw);
         }
         effects.applyResolved(pledge, block);
+    }
+
+    /** One block resolves all accepted members. A pending one stays held, beside its alternatives, until it is refused. */
+    private void resolveMember(String name, LocalPledge pledge, long keptKw) {
+        boolean hasPending = pledge.resource.removeMembers(pledge, member -> member.status != PLEDGE_STATUS_PENDING);
+        pledge.setClaimedKw(keptKw);
+        if (keptKw > (pledge.status == PLEDGE_STATUS_ACCEPTED ? pledge.kw : 0)) {
+            violations.add(NO_DOUBLE_COUNT, "%s committed %d kW without escrow", getId(name), keptKw);
+        } else if (keptKw > 0 && !hasPending && !pledge.isCancelled()) {
+            checkLimitsWithoutDeclined(pledge.resource, pledge.window, name);
+        }
     }
 
     private void endStandby(String name, LocalPledge pledge, PledgeResolved resolved, BlockContext block) {

@@ -19,6 +19,7 @@ import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -132,7 +133,9 @@ final class FeedChecker {
                 || round == null
                 || local.warningChanges.stream()
                         .noneMatch(change -> change.warning().equals(entry))
-                || warning.getTargetKw() != round.terms.getTargetKw()
+                || round.streamIntervalsWithTarget(local.window, warning.getTargetKw())
+                        .findAny()
+                        .isEmpty()
                 || !local.isCommittedAs(
                         warning.getRoundId(), warning.getResource(), warning.getKw(), warning.getWindow())
                 || !hasLoggedTotals(warning, round)) {
@@ -151,16 +154,22 @@ final class FeedChecker {
                     && round.abandonedBy.containsAll(warning.getUnconfirmedOrganizationsList());
         }
         return warning.hasAssuredKw()
-                ? round.feedTotals.stream().anyMatch(totals -> hasTotals(warning, totals))
+                ? round.feedTotals.stream().anyMatch(totals -> hasTotals(round, warning, totals))
                 : warning.getUnconfirmedOrganizationsCount() == 0;
     }
 
-    private static boolean hasTotals(EffectWarning entry, Warning totals) {
+    private static boolean hasTotals(Participation round, EffectWarning entry, Warning totals) {
         return entry.getUnconfirmedOrganizationsList()
                         .equals(totals.getUnconfirmedOrganizationsList().stream()
                                 .limit(MAX_LISTED_ORGANIZATION_COUNT)
                                 .toList())
-                && entry.getAssuredKw() == totals.getAssuredKw();
+                && (round.terms.hasIntervals()
+                        ? round.statesWorstInterval(
+                                entry.getWindow(),
+                                entry.getAssuredKw(),
+                                entry.getTargetKw(),
+                                totals.getIntervalAssuredKwList())
+                        : entry.getAssuredKw() == totals.getAssuredKw());
     }
 
     private void checkWarningOrder(Observation.EffectFeedRead feed, LocalPledge pledge, List<FeedWarning> delivered) {
@@ -183,20 +192,28 @@ final class FeedChecker {
         }
     }
 
-    /** Returns the most that can remain of the round once {@code noticed} has its notice for {@code reason}. */
-    private long computeRemainingKw(Participation participation, LocalPledge noticed, NoticeReason reason) {
+    /** Returns the most that can remain of the round once {@code noticed} has {@code notice}, in the interval that it states. */
+    private long computeRemainingKw(Participation participation, LocalPledge noticed, EffectNotice notice) {
         RoundModel round = federation.findRound(participation.roundId);
         if (round == null) {
             return 0;
         }
-        long height = noticed.notices.getOrDefault(reason, LocalPledge.OPTIONAL_HEIGHT);
+        long height = noticed.notices.getOrDefault(notice.getReason(), LocalPledge.OPTIONAL_HEIGHT);
         Set<Integer> endedNumbers = participation.committed.stream()
                 .filter(pledge -> pledge.equals(noticed)
                         || (height != LocalPledge.OPTIONAL_HEIGHT && pledge.hasEndedBy(height - 1)))
                 .map(pledge -> pledge.number)
                 .collect(Collectors.toSet());
         RoundSolver solver = round.getSolver();
-        return solver.sumCalledKw(solver.solveCalled(pledge -> !endedNumbers.contains(pledge.number)));
+        BitSet holding = solver.solveCalled(pledge -> !endedNumbers.contains(pledge.number));
+        if (!round.terms.hasIntervals()) {
+            return solver.sumCalledKw(holding);
+        }
+        return participation
+                .streamIntervalsWithTarget(noticed.window, notice.getTargetKw())
+                .mapToLong(solver.listIntervalKw(holding)::get)
+                .max()
+                .orElse(0);
     }
 
     private void checkNotice(String organizationId, EffectNotice notice, Map<LocalPledge, Set<NoticeReason>> notices) {
@@ -211,12 +228,16 @@ final class FeedChecker {
             violations.add(
                     EXACTLY_ONCE, "the feed delivered %s for %s twice", notice.getReason(), notice.getEffectId());
         }
-        boolean heard = round.remainingAmountsKw.contains(notice.getRemainingKw());
+        boolean heard = round.terms.hasIntervals()
+                ? round.remainingIntervalKw.stream()
+                        .anyMatch(intervalKw -> round.statesWorstInterval(
+                                local.window, notice.getRemainingKw(), notice.getTargetKw(), intervalKw))
+                : round.remainingAmountsKw.contains(notice.getRemainingKw());
         boolean statesLowerBound =
                 round.version.includesVersion4() && notice.getReason() != NoticeReason.NOTICE_REASON_TARGET_LOST;
         boolean remainderAgrees = statesLowerBound
                 ? (heard && local.lostHeight != 0 && notice.getReason() == NoticeReason.NOTICE_REASON_CONDITION_LOST)
-                        || notice.getRemainingKw() <= computeRemainingKw(round, local, notice.getReason())
+                        || notice.getRemainingKw() <= computeRemainingKw(round, local, notice)
                 : switch (notice.getReason()) {
                     // An owner that finds the loss itself states an upper bound, which the home's Notice must not
                     // exceed.
@@ -231,7 +252,9 @@ final class FeedChecker {
                 };
         if (!remainderAgrees
                 || notice.getIssued() != local.effectIssued
-                || notice.getTargetKw() != round.terms.getTargetKw()
+                || round.streamIntervalsWithTarget(local.window, notice.getTargetKw())
+                        .findAny()
+                        .isEmpty()
                 || !local.isCommittedAs(
                         notice.getRoundId(), notice.getResource(), notice.getKw(), notice.getWindow())) {
             violations.add(NOTICES, "the feed's notice %s differs from the log", Json.print(notice));

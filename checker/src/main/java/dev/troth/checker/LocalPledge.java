@@ -49,6 +49,9 @@ final class LocalPledge {
     @Nullable
     LocalClaim claim;
 
+    /** Of a member of a group. */
+    LocalGroup.@Nullable Key groupKey;
+
     boolean declinedBeforeOutcome;
 
     /** The outcome retained the pledge as standby. */

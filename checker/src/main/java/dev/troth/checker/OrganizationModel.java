@@ -255,6 +255,8 @@ final class OrganizationModel {
                 violations.add(ONE_OUTCOME, "%s applied two outcomes for %s", id, roundId);
             }
             participation.outcome = Compaction.intern(event.getOutcomeApplied());
+            participation.committedIntervalKw = event.getDay().getCommittedKwList();
+            participation.loggedIntervalKw = participation.committedIntervalKw;
             homes.addRound(participation);
             if (participation.isAbandoned()) {
                 retirements.checkAbandonment(roundId);
@@ -272,6 +274,7 @@ final class OrganizationModel {
             participation.closed = true;
         } else if (event.hasNoticeReceived()) {
             participation.loggedRemainingKw = event.getNoticeReceived().getRemainingKw();
+            participation.loggedIntervalKw = event.getNoticeReceived().getIntervalRemainingKwList();
         } else if (event.hasWarningReceived()) {
             participation.applyWarning(event.getWarningReceived(), block);
         } else if (event.hasConditionalKwReceived() || event.hasUnconditionalKwCancelled()) {

@@ -13,6 +13,7 @@ import dev.troth.proto.Window;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one organization's log shows of a round in whose audience it is. */
@@ -29,6 +30,10 @@ final class Participation implements ReachabilityScan.Round {
 
     /** That of the last Notice in the order of the events. {@link #remainingAmountsKw} grows only at a block's end. */
     long loggedRemainingKw = Long.MAX_VALUE;
+    // These are empty without intervals: the outcome's totals, the current ones, and those of each Notice.
+    List<Long> committedIntervalKw = List.of();
+    List<Long> loggedIntervalKw = List.of();
+    List<List<Long>> remainingIntervalKw = List.of();
 
     List<Warning> warnings = List.of();
     boolean homeUnreachable;
@@ -129,10 +134,6 @@ final class Participation implements ReachabilityScan.Round {
             return;
         }
         Warning warning = warnings.isEmpty() ? Warning.getDefaultInstance() : warnings.getLast();
-        WarningReason sharedReason = warning.getUnconfirmedOrganizationsCount() > 0
-                        && warning.getAssuredKw() < terms.getTargetKw()
-                ? WarningReason.WARNING_REASON_TARGET_AT_RISK
-                : standDown == null ? WarningReason.WARNING_REASON_CLEARED : WarningReason.WARNING_REASON_STAND_DOWN;
         boolean countsCancelledEffect = false;
         for (LocalPledge pledge : committed) {
             Status status = statuses.getOrDefault(pledge.number, Status.ASSURED);
@@ -140,6 +141,15 @@ final class Participation implements ReachabilityScan.Round {
                 countsCancelledEffect |= status == Status.ASSURED;
                 continue;
             }
+            long standDownAtMillis = standDown != null && standDown.getAtMillis() < pledge.window.getEndMillis()
+                    ? standDown.getAtMillis()
+                    : 0;
+            WarningReason sharedReason = warning.getUnconfirmedOrganizationsCount() > 0
+                            && missesTarget(pledge, warning.getAssuredKw(), warning.getIntervalAssuredKwList())
+                    ? WarningReason.WARNING_REASON_TARGET_AT_RISK
+                    : standDownAtMillis == 0
+                            ? WarningReason.WARNING_REASON_CLEARED
+                            : WarningReason.WARNING_REASON_STAND_DOWN;
             WarningReason reason = switch (status) {
                 case UNACKNOWLEDGED -> WarningReason.WARNING_REASON_UNACKNOWLEDGED;
                 case AT_RISK -> WarningReason.WARNING_REASON_CONDITION_AT_RISK;
@@ -150,9 +160,7 @@ final class Participation implements ReachabilityScan.Round {
             } else if (homeUnreachable) {
                 reason = WarningReason.WARNING_REASON_HOME_UNREACHABLE;
             }
-            pledge.setWarning(
-                    new LocalPledge.FeedWarning(reason, standDown == null ? 0 : standDown.getAtMillis()),
-                    block.getHeight());
+            pledge.setWarning(new LocalPledge.FeedWarning(reason, standDownAtMillis), block.getHeight());
         }
         if (!warnings.isEmpty()) {
             long cancelledKw = standDownMillis == Long.MAX_VALUE ? uncertainKw : warning.getAssuredKw();
@@ -160,10 +168,16 @@ final class Participation implements ReachabilityScan.Round {
             long remainingKw = loggedRemainingKw == Long.MAX_VALUE && outcome != null
                     ? outcome.getCommittedKw()
                     : loggedRemainingKw;
+            long deductedKw = countsCancelledEffect ? cancelledKw : 0;
+            List<Long> intervalKw = IntStream.range(0, warning.getIntervalAssuredKwCount())
+                    .mapToObj(interval -> Math.clamp(
+                            warning.getIntervalAssuredKw(interval) - deductedKw, 0, loggedIntervalKw.get(interval)))
+                    .toList();
             feedTotals = Compaction.append(
                     feedTotals,
                     Warning.newBuilder()
                             .setAssuredKw(Math.min(assuredKw, remainingKw))
+                            .addAllIntervalAssuredKw(intervalKw)
                             .addAllUnconfirmedOrganizations(warning.getUnconfirmedOrganizationsList())
                             .build());
         }
@@ -179,7 +193,32 @@ final class Participation implements ReachabilityScan.Round {
         return isAbandoned() ? abandonment.learnedOutcome : outcome;
     }
 
-    boolean missesTarget() {
-        return !remainingAmountsKw.isEmpty() && remainingAmountsKw.getLast() < terms.getTargetKw();
+    /** Returns whether the last Notice is below the target that concerns {@code pledge}. */
+    boolean missesTarget(LocalPledge pledge) {
+        return !remainingAmountsKw.isEmpty()
+                && missesTarget(
+                        pledge,
+                        remainingAmountsKw.getLast(),
+                        remainingIntervalKw.isEmpty() ? List.of() : remainingIntervalKw.getLast());
+    }
+
+    /** {@code intervalKw} replaces {@code totalKw} unless it is empty. */
+    boolean missesTarget(LocalPledge pledge, long totalKw, List<Long> intervalKw) {
+        return intervalKw.isEmpty()
+                ? totalKw < terms.getTargetKw()
+                : new DayIntervals(terms).missesTarget(pledge.window, committedIntervalKw, intervalKw);
+    }
+
+    /** Returns whether an entry of the feed for {@code window} states the interval of {@code intervalKw} with the least margin. */
+    boolean statesWorstInterval(Window window, long statedKw, long statedTargetKw, List<Long> intervalKw) {
+        var intervals = new DayIntervals(terms);
+        int worst = intervals.findWorstInterval(window, committedIntervalKw, intervalKw);
+        return statedKw == intervalKw.get(worst) && statedTargetKw == intervals.getTargetKw(worst);
+    }
+
+    /** Returns the intervals of {@code window} whose target is {@code targetKw}. */
+    IntStream streamIntervalsWithTarget(Window window, long targetKw) {
+        var intervals = new DayIntervals(terms);
+        return intervals.streamIntervals(window).filter(interval -> intervals.getTargetKw(interval) == targetKw);
     }
 }

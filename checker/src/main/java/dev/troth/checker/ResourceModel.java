@@ -4,6 +4,7 @@ import dev.troth.proto.CapacityStep;
 import dev.troth.proto.EnergyBudget;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceTerms;
+import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -47,6 +48,11 @@ final class ResourceModel {
 
     /** What {@link #declined} and {@link #declinedClaims} held for rounds whose models are released. */
     private final Map<Window, Long> finalDeclinedKw = new HashMap<>();
+
+    /** Each has a member. */
+    private final Map<LocalGroup.Key, LocalGroup> groups = new HashMap<>(0);
+
+    private boolean countsDeclined = true;
 
     private final StepFunction claimedKw = new StepFunction();
     private StepFunction scheduleOffsetKw = new StepFunction();
@@ -95,11 +101,37 @@ final class ResourceModel {
         }
     }
 
+    void addMember(LocalPledge pledge, LocalGroup.Key key, RoundTerms round) {
+        pledge.groupKey = key;
+        groups.computeIfAbsent(key, _ -> new LocalGroup(key.terms(), new DayIntervals(round)))
+                .members
+                .add(pledge);
+    }
+
+    /** Removes those members of the pledge's group that pass {@code filter}. Returns whether some remain. */
+    boolean removeMembers(LocalPledge pledge, Predicate<LocalPledge> filter) {
+        LocalGroup group = pledge.groupKey == null ? null : groups.get(pledge.groupKey);
+        if (group != null && group.members.removeIf(filter) && group.members.isEmpty()) {
+            groups.remove(pledge.groupKey);
+        }
+        return group != null && !group.members.isEmpty();
+    }
+
+    private StepFunction computeGroupKw() {
+        var groupKw = new StepFunction();
+        groups.values().forEach(group -> group.addPower(groupKw, countsDeclined));
+        return groupKw;
+    }
+
     boolean exceedsCapacity(Window window) {
+        StepFunction groupKw = computeGroupKw();
         for (long time = window.getStartMillis();
                 time < window.getEndMillis();
-                time = Math.min(claimedKw.getNextStepMillis(time), scheduleOffsetKw.getNextStepMillis(time))) {
-            if (claimedKw.getValue(time) > terms.getCapacityKw() + scheduleOffsetKw.getValue(time)) {
+                time = Math.min(
+                        groupKw.getNextStepMillis(time),
+                        Math.min(claimedKw.getNextStepMillis(time), scheduleOffsetKw.getNextStepMillis(time)))) {
+            if (claimedKw.getValue(time) + groupKw.getValue(time)
+                    > terms.getCapacityKw() + scheduleOffsetKw.getValue(time)) {
                 return true;
             }
         }
@@ -111,6 +143,9 @@ final class ResourceModel {
         for (EnergyBudget budget : budgets) {
             Window period = budget.getPeriod();
             BigInteger limit = BigInteger.valueOf(budget.getEnergyKwh()).multiply(MILLIS_PER_HOUR);
+            for (LocalGroup group : groups.values()) {
+                limit = limit.subtract(BigInteger.valueOf(group.computeEnergy(period, countsDeclined)));
+            }
             if (isClaimed(period, window) && claimedKw.integrate(period).compareTo(limit) > 0) {
                 return true;
             }
@@ -135,7 +170,8 @@ final class ResourceModel {
                 .setStartMillis(Math.max(period.getStartMillis(), window.getStartMillis()))
                 .setEndMillis(Math.min(period.getEndMillis(), window.getEndMillis()))
                 .build();
-        return claimedKw.integrate(overlap).signum() > 0;
+        return claimedKw.integrate(overlap).signum() > 0
+                || computeGroupKw().integrate(overlap).signum() > 0;
     }
 
     /** Returns whether {@code pledge} would fit if every other round released its locks and grants. */
@@ -162,6 +198,7 @@ final class ResourceModel {
 
     /** Adds what declined pledges consume if {@code sign} is 1, and removes it if -1. */
     void claimDeclined(int sign) {
+        countsDeclined = sign > 0;
         declined.forEach(pledge -> claim(pledge.window, sign * pledge.claimedKw));
         declinedClaims.forEach(claim -> claim(claim.window, sign * claim.getUnusableKw()));
         finalDeclinedKw.forEach((window, kw) -> claim(window, sign * kw));

@@ -79,6 +79,8 @@ final class RoundModel implements ReachabilityScan.Round {
 
     final EarlyRequestModel earlyRequests;
     final ContingencyModel contingencies;
+    /** Only with intervals or zone limits. */
+    final @Nullable DayModel day;
 
     /** Only in versions 2 and 3. */
     final @Nullable ConfirmationModel confirmations;
@@ -120,6 +122,7 @@ final class RoundModel implements ReachabilityScan.Round {
         this.violations = violations;
         this.earlyRequests = new EarlyRequestModel(this, violations);
         this.contingencies = new ContingencyModel(this, violations);
+        this.day = Terms.needsSolver(terms) ? new DayModel(this, violations) : null;
         boolean version2 = version.includesVersion2();
         this.closing = version.includesVersion4() ? new ClosingModel(this, home, violations) : null;
         this.warnings = version.includesVersion4() ? new WarningModel(this, violations) : null;
@@ -274,6 +277,9 @@ final class RoundModel implements ReachabilityScan.Round {
             }
             case SETTLED -> settled = true;
             default -> {}
+        }
+        if (day != null) {
+            day.apply(event, timeMillis);
         }
         contingencies.apply(event, timeMillis);
         if (confirmations != null) {
@@ -532,7 +538,11 @@ final class RoundModel implements ReachabilityScan.Round {
                 .collect(Collectors.toUnmodifiableSet());
         indexesById = Map.of();
         if (readDispositions(decision.getDispositions())) {
-            new OutcomeChecker(this, decision.getSearchLimited(), violations).checkDecision(decision, timeMillis);
+            if (day != null) {
+                day.checkDecision(decision, timeMillis);
+            } else {
+                new OutcomeChecker(this, decision.getSearchLimited(), violations).checkDecision(decision, timeMillis);
+            }
             recordRelease(
                     pledges.stream()
                             .filter(pledge -> pledge.isCommitted() && !pledge.deferred)

@@ -4,6 +4,7 @@ import dev.troth.proto.Condition;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Vote;
+import dev.troth.proto.Window;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class RoundSolver {
     /** Returns a solver with only the conditions that {@code ownerId} knows, as far as its outcome determines them. */
     RoundSolver restrictToOwner(String ownerId) {
         boolean hasInputs = round.terms.getStandbyKw() == 0
+                && !round.terms.hasIntervals()
                 && (round.version.includesVersion3() || round.conditionInputReceivers.contains(ownerId));
         return new RoundSolver(
                 round,
@@ -135,6 +137,20 @@ final class RoundSolver {
 
     long sumCalledKw(BitSet members) {
         return conditions.getTotalKw(members, this::getCalledKw);
+    }
+
+    /** As {@link #sumCalledKw}, by interval. It is empty for a round without {@code intervals}. */
+    List<Long> listIntervalKw(BitSet members) {
+        return round.terms.hasIntervals()
+                ? conditions.listIntervalKw(new DayIntervals(round.terms), members, this::getCalledKw)
+                : List.of();
+    }
+
+    /** Returns whether the called amounts of {@code members} miss the target of an interval of {@code window}. */
+    boolean missesTarget(BitSet members, Window window) {
+        return round.day != null && round.terms.hasIntervals()
+                ? round.day.intervals.missesTarget(window, round.day.committedKw, listIntervalKw(members))
+                : sumCalledKw(members) < round.terms.getTargetKw();
     }
 
     /** Returns a test for the sets whose members that pass {@code canCarry} meet the target without the others. */

@@ -32,7 +32,8 @@ record RulesVersion(int number) {
                     VALIDITY_REPORTED,
                     ACKNOWLEDGEMENT_OVERDUE,
                     ACKNOWLEDGEMENT_TIMED_OUT -> includesVersion4();
-            case EFFECTS_ACKNOWLEDGED -> includesVersion6();
+            case EFFECTS_ACKNOWLEDGED, DAY_ATTEMPT_STARTED, DAY_PROPOSED, DAY_SEARCH_ENDED, DAY_PROPOSAL_REJECTED ->
+                includesVersion6();
             default -> true;
         };
     }

@@ -115,6 +115,7 @@ final class SettlementModel {
         }
         long remainingKw = solver.sumCalledKw(holding);
         if (notice.getRemainingKw() != remainingKw
+                || !notice.getIntervalRemainingKwList().equals(solver.listIntervalKw(holding))
                 || !notice.getLostNumbersList().equals(lostNumbers)) {
             violations.add(
                     NOTICES,

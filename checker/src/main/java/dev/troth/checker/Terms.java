@@ -9,6 +9,7 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.protocol.json.Json;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,10 @@ final class Terms {
 
     static boolean isCancelling(EffectResponse response) {
         return response == EFFECT_RESPONSE_DECLINED || response == EFFECT_RESPONSE_EXPIRED;
+    }
+
+    static boolean needsSolver(RoundTerms terms) {
+        return terms.hasIntervals() || terms.getZoneLimitsCount() > 0;
     }
 
     static long getMinKw(PledgeTerms terms) {
@@ -57,6 +62,9 @@ final class Terms {
         hash = hash * HASH_MULTIPLIER + terms.getReplaces().hashCode();
         hash = hash * HASH_MULTIPLIER
                 + (terms.hasCondition() ? terms.getCondition().hashCode() : 0);
+        if (terms.hasWindow() || terms.hasGroup()) {
+            hash = hash * HASH_MULTIPLIER + Objects.hash(terms.getWindow(), terms.getGroup());
+        }
         return hash * HASH_MULTIPLIER + (isShared(terms) ? 1 : 0) + (terms.getStandby() ? 2 : 0);
     }
 
@@ -66,6 +74,7 @@ final class Terms {
 
     private static RoundTerms normalize(RoundTerms terms) {
         return terms.toBuilder()
+                .setTargetKw(terms.getIntervals().getTargetKwList().stream().reduce(terms.getTargetKw(), Math::max))
                 .clearAudience()
                 .clearZones()
                 .addAllZones(new TreeSet<>(terms.getZonesList()))

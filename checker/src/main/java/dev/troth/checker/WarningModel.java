@@ -250,7 +250,12 @@ final class WarningModel {
 
     /** Takes a first warning, which lists every pledge that is not assured. */
     private boolean affectsOnlyUnreachableOwners(Warning warning) {
-        return warning.getAssuredKw() >= round.terms.getTargetKw()
+        DayModel day = round.day;
+        boolean missesTarget = day != null && round.terms.hasIntervals()
+                ? day.intervals.missesTarget(
+                        round.terms.getWindow(), day.committedKw, warning.getIntervalAssuredKwList())
+                : warning.getAssuredKw() < round.terms.getTargetKw();
+        return !missesTarget
                 && warning.getAtRiskNumbersCount() == 0
                 && warning.getUnacknowledgedNumbersList().stream()
                         .map(round::findPledge)
@@ -296,13 +301,14 @@ final class WarningModel {
                 ? solver.select(pledge -> pledge.isCommitted() && pledge.isLive())
                 : solver.solveCalled(HomePledge::isLive);
         long assuredKw = solver.sumCalledKw(assured);
-        if (awaitsNotice()) {
+        if (awaitsNotice() && !round.terms.hasIntervals()) {
             assuredKw = announcedKw != null
                     ? Math.min(assuredKw, announcedKw)
                     : solver.sumCalledKw(
                             solver.solveCalled(pledge -> assured.get(pledge.number - 1) && !pledge.retained));
         }
-        Warning.Builder warning = Warning.newBuilder().setAssuredKw(assuredKw);
+        Warning.Builder warning =
+                Warning.newBuilder().setAssuredKw(assuredKw).addAllIntervalAssuredKw(solver.listIntervalKw(assured));
         Set<String> silentIds = new TreeSet<>();
         Set<String> waitingIds = new TreeSet<>();
         round.pledges.stream()

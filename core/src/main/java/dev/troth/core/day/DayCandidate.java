@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param terms validated terms
  * @param product the product of the pledge's resource
- * @param zones the zones of the pledge's resource. Conditions read only the first, which is its {@code zone}
+ * @param zones the zones of the pledge's resource. Conditions read only the first, which is its primary zone
  * @param window the pledge's own window, or the round's if it states none
  */
 public record DayCandidate(

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The rules for a new pledge of a round with intervals. A member of a group must fit with its group's new worst case. */
 final class GroupAdmission {
     /** Visiting this many members costs one unit of {@link WorkBudget}. */
-    private static final int MEMBERS_PER_WORK = 32;
+    private static final long MEMBERS_PER_WORK = 32;
 
     private GroupAdmission() {}
 
@@ -63,7 +63,7 @@ final class GroupAdmission {
         if (live == null) {
             return 0;
         }
-        long visitCount = (long) live.getMemberCount()
+        long visitCount = live.getMemberCount()
                 + MEMBERS_PER_WORK * live.getEscrow().getPower().size();
         return visitCount * (1 + holdings.getCapacity().countPeriods(round.getWindow())) / MEMBERS_PER_WORK;
     }

@@ -2,14 +2,10 @@ package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.ADMIN;
 import static dev.troth.core.machine.Requests.DEADLINE;
-import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.OPERATOR;
-import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createCancel;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResourceTerms;
-import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
@@ -38,7 +34,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class DayClosingTest extends DayScenario {
-    /** A cheap block for both hours, and two dear single hours. */
+    /** A cheap block for both intervals, and two dear single intervals. */
     private void openDay(RoundTerms.Builder terms) {
         putResources(100, "east:factory", "west:plant");
         openRound(ROUND, terms);
@@ -140,7 +136,7 @@ final class DayClosingTest extends DayScenario {
 
         assertThat(getRound("west", ROUND).getDay().getShortfalls(0).getShortfallKw())
                 .isEqualTo(30);
-        federation.runUntil(START + 2 * HOUR);
+        federation.runUntil(getMillis(2));
         assertThat(listWarnings()).isEmpty();
     }
 
@@ -148,11 +144,11 @@ final class DayClosingTest extends DayScenario {
     void expiresAtTheEndOfTheFirstInterval() {
         openDay(createDayTerms(100, 100));
         DayProposal.Builder proposal = createProposal(0, 100, 0, 0);
-        federation.pause("home", START + 2 * HOUR - 4_000);
-        federation.runUntil(START + 2 * HOUR - 4_000);
+        federation.pause("home", getMillis(2) - 4_000);
+        federation.runUntil(getMillis(2) - 4_000);
 
         submitProposal(proposal);
-        federation.runUntil(START + 2 * HOUR);
+        federation.runUntil(getMillis(2));
 
         assertThat(getRound(ROUND).getAbortReason()).isEqualTo(ABORT_REASON_EXPIRED);
     }
@@ -185,6 +181,21 @@ final class DayClosingTest extends DayScenario {
 
         assertThat(getTask().attempt()).isEqualTo(3);
         decideDay(100, 50, 0);
+    }
+
+    @Test
+    void stopsWaitingForAnOwnerThatIsRetired() {
+        openDay(createDayTerms(150, 100));
+        federation.isolate("east", DEADLINE + 60_000);
+        submitProposal(createProposal(0, 100, 50, 0));
+        federation.runUntil(DEADLINE + 4_000);
+        submitProposal(createProposal(1));
+
+        federation.execute("home", ADMIN, Requests.createRetire("east"));
+        federation.runFor(REPLY_MILLIS);
+        submitProposal(createProposal(1));
+
+        assertThat(getRound(ROUND).getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
     }
 
     @Test
@@ -239,10 +250,10 @@ final class DayClosingTest extends DayScenario {
     @Test
     void judgesADelayedOutcomeByEachPledgesWindow() {
         openDay(createDayTerms(200, 200).setConfirmFirmPledges(false));
-        federation.isolate("west", START + 2 * HOUR);
+        federation.isolate("west", getMillis(2));
 
         decideDay(100, 100, 100);
-        federation.runUntil(START + 2 * HOUR + 1_000);
+        federation.runUntil(getMillis(2) + 1_000);
 
         assertThat(getPledge("west:first").getEffectResponse()).isEqualTo(EFFECT_RESPONSE_EXPIRED);
         assertThat(listEffects("west")).extracting(Effect::getId).containsExactly("west:second");
@@ -252,7 +263,7 @@ final class DayClosingTest extends DayScenario {
     void keepsAnOrdinaryRoundWithinItsZoneLimits() {
         putResource("east:north-plant", createResourceTerms(80).setZone("a").addZones("line-7"));
         putResources(80, "west:plant");
-        openRound(ROUND, createRoundTerms(80).addZoneLimits(createLimit("line-7", 50)));
+        openRound(ROUND, createOrdinaryTerms(80).addZoneLimits(createLimit("line-7", 50)));
         submitAccepted(ROUND, "cheap", createFirm("east:north-plant", 80).setMinKw(1));
         submitAccepted(ROUND, "dear", createFirm("west:plant", 40).setPricePerMwh(90));
 
@@ -267,7 +278,7 @@ final class DayClosingTest extends DayScenario {
     @Test
     void abortsWithoutAProofOnlyIfTheSolverHasEnded() {
         putResources(60, "east:plant", "west:plant");
-        openRound(ROUND, createRoundTerms(80).setMaxKw(100).addZoneLimits(createLimit("line-7", 50)));
+        openRound(ROUND, createOrdinaryTerms(80).setMaxKw(100).addZoneLimits(createLimit("line-7", 50)));
         submitAccepted(ROUND, "east", createFirm("east:plant", 60));
         submitAccepted(ROUND, "west", createFirm("west:plant", 60));
         federation.runUntil(DEADLINE + DayTask.SEARCH_TIMEOUT_MILLIS);

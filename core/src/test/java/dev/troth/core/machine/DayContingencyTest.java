@@ -1,14 +1,10 @@
 package dev.troth.core.machine;
 
 import static dev.troth.core.machine.Requests.DEADLINE;
-import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.OPERATOR;
-import static dev.troth.core.machine.Requests.START;
 import static dev.troth.core.machine.Requests.createEnd;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResourceTerms;
-import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.proto.Disposition.DISPOSITION_STANDBY;
 import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
@@ -33,16 +29,16 @@ final class DayContingencyTest extends DayScenario {
         return Condition.newBuilder().setTotalAtLeastKw(kw);
     }
 
-    /** Each of two hours has a plant of 100 kW and a dependent of 20 kW. */
+    /** Each of two intervals has a plant of 100 kW and a dependent of 20 kW. */
     private void offerPlants(RoundTerms.Builder terms) {
         putResources(100, "east:plant", "west:pump");
         openRound(ROUND, terms);
-        for (int hour = 1; hour <= 2; hour++) {
-            submitAccepted(ROUND, "plant-" + hour, createBid("east:plant", 100, hour, hour + 1, 10));
+        for (int slot = 1; slot <= 2; slot++) {
+            submitAccepted(ROUND, "plant-" + slot, createBid("east:plant", 100, slot, slot + 1, 10));
             submitAccepted(
                     ROUND,
-                    "pump-" + hour,
-                    createBid("west:pump", 20, hour, hour + 1, 10).setCondition(requireTotal(120)));
+                    "pump-" + slot,
+                    createBid("west:pump", 20, slot, slot + 1, 10).setCondition(requireTotal(120)));
         }
     }
 
@@ -98,7 +94,7 @@ final class DayContingencyTest extends DayScenario {
         decideDay(100, 100, 50);
         respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:first", "east:second");
 
-        federation.runUntil(START + HOUR);
+        federation.runUntil(getMillis(1));
 
         assertThat(listWarnings())
                 .extracting(
@@ -119,17 +115,17 @@ final class DayContingencyTest extends DayScenario {
         putResource("north:cheap", createResourceTerms(100).setZone("line-7"));
         putResources(100, "north:dear");
         offerPlants(createDayTerms(120, 120).setStandbyKw(150).addZoneLimits(createLimit("line-7", 30)));
-        for (int hour = 1; hour <= 2; hour++) {
+        for (int slot = 1; slot <= 2; slot++) {
             submitAccepted(
                     ROUND,
-                    "cheap-" + hour,
-                    createBid("north:cheap", 100, hour, hour + 1, 20)
+                    "cheap-" + slot,
+                    createBid("north:cheap", 100, slot, slot + 1, 20)
                             .setMinKw(1)
                             .setStandby(true));
             submitAccepted(
                     ROUND,
-                    "dear-" + hour,
-                    createBid("north:dear", 100, hour, hour + 1, 30).setMinKw(1).setStandby(true));
+                    "dear-" + slot,
+                    createBid("north:dear", 100, slot, slot + 1, 30).setMinKw(1).setStandby(true));
         }
         decideDay(100, 20, 100, 20, 0, 0, 0, 0);
         acknowledgePlants();
@@ -144,7 +140,7 @@ final class DayContingencyTest extends DayScenario {
                         tuple("north:dear-2", 70L, createWindow(2, 3)));
         assertThat(listNotices()).extracting(EffectNotice::getEffectId).containsExactly("east:plant-2");
         assertThat(getPledge("north:dear-1").getDisposition()).isEqualTo(DISPOSITION_STANDBY);
-        federation.runUntil(START + 2 * HOUR);
+        federation.runUntil(getMillis(2));
         assertThat(getPledge("north:dear-1").getDisposition()).isEqualTo(DISPOSITION_SURPLUS);
     }
 
@@ -152,11 +148,11 @@ final class DayContingencyTest extends DayScenario {
     void countsStandbyTowardItsGroup() {
         putResources(100, "north:battery");
         offerPlants(createDayTerms(120, 120).setStandbyKw(100));
-        for (int hour = 1; hour <= 2; hour++) {
+        for (int slot = 1; slot <= 2; slot++) {
             submitAccepted(
                     ROUND,
-                    "battery-" + hour,
-                    createBid("north:battery", 100, hour, hour + 1, 50 - hour)
+                    "battery-" + slot,
+                    createBid("north:battery", 100, slot, slot + 1, 50 - slot)
                             .setGroup(createGroup(1, 0))
                             .setStandby(true));
         }
@@ -173,7 +169,8 @@ final class DayContingencyTest extends DayScenario {
         putResource("north:cheap", createResourceTerms(100).setZone("line-7"));
         putResources(100, "east:plant", "west:dear");
         openRound(
-                ROUND, createRoundTerms(100).setMaxKw(100).setStandbyKw(200).addZoneLimits(createLimit("line-7", 30)));
+                ROUND,
+                createOrdinaryTerms(100).setMaxKw(100).setStandbyKw(200).addZoneLimits(createLimit("line-7", 30)));
         submitAccepted(ROUND, "plant", createFirm("east:plant", 100));
         submitAccepted(
                 ROUND,
@@ -211,8 +208,8 @@ final class DayContingencyTest extends DayScenario {
         decideDay(100, 20, 100, 20);
         acknowledgePlants();
 
-        federation.execute("home", OPERATOR, createEnd(ROUND, START + 2 * HOUR + 60_000));
-        federation.runUntil(START + 2 * HOUR + 61_000);
+        federation.execute("home", OPERATOR, createEnd(ROUND, getMillis(2) + 10_000));
+        federation.runUntil(getMillis(2) + 11_000);
 
         assertThat(listWarnings())
                 .filteredOn(warning -> warning.getStandDownAtMillis() != 0)

@@ -6,7 +6,6 @@ import static dev.troth.core.machine.Requests.HOUR;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResponse;
 import static dev.troth.core.machine.Requests.createRoundTerms;
-import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,30 +26,47 @@ import dev.troth.proto.PledgeGroup;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.Role;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.Window;
 import dev.troth.proto.ZoneLimit;
 import dev.troth.protocol.Identifiers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 
-/** A day of hourly intervals from hour 1, in which the test acts as the leader's solver. */
+/** A day of intervals of 36 s, in which 100 kW are 1 kWh. It starts at boundary 1, and the test acts as the leader's solver. */
 abstract class DayScenario extends Scenario {
     static final String ROUND = "home:day";
     static final Caller SOLVER = Caller.newBuilder().setRole(Role.ROLE_OPERATOR).build();
 
+    private static final long INTERVAL_MILLIS = HOUR / 100;
+
     /** Cleared by a test with a faulty home. */
     boolean checksHistory = true;
 
+    static long getMillis(long boundary) {
+        return Requests.START + 60_000 + boundary * INTERVAL_MILLIS;
+    }
+
+    static Window createWindow(long startBoundary, long endBoundary) {
+        return Window.newBuilder()
+                .setStartMillis(getMillis(startBoundary))
+                .setEndMillis(getMillis(endBoundary))
+                .build();
+    }
+
+    static RoundTerms.Builder createOrdinaryTerms(long targetKw) {
+        return createRoundTerms(targetKw).setWindow(createWindow(1, 2));
+    }
+
     static RoundTerms.Builder createDayTerms(long... targetsKw) {
         RoundTerms.Builder terms = createRoundTerms(0).setWindow(createWindow(1, 1 + targetsKw.length));
-        terms.getIntervalsBuilder().setDurationMillis(HOUR).addAllTargetKw(Longs.asList(targetsKw));
+        terms.getIntervalsBuilder().setDurationMillis(INTERVAL_MILLIS).addAllTargetKw(Longs.asList(targetsKw));
         return terms;
     }
 
-    static PledgeTerms.Builder createBid(String resourceId, long kw, long startHour, long endHour, long price) {
-        return createFirm(resourceId, kw)
-                .setWindow(createWindow(startHour, endHour))
-                .setPricePerMwh(price);
+    static PledgeTerms.Builder createBid(String resourceId, long kw, long start, long end, long price) {
+        return createFirm(resourceId, kw).setWindow(createWindow(start, end)).setPricePerMwh(price);
     }
 
     static PledgeGroup.Builder createGroup(int maxCount, long maxKwh) {
@@ -124,14 +140,23 @@ abstract class DayScenario extends Scenario {
         if (!checksHistory) {
             return;
         }
+        checkPromises(federation);
+    }
+
+    static void checkPromises(TestFederation federation) throws VerificationException {
         Promises.checkTimersEnd(federation);
-        // CHECKER
+        assertThat(Promises.checkHistory(federation, UnaryOperator.identity()).violations())
+                .isEmpty();
+        // An ended stream lacks messages that a replay sends.
+        boolean hasRetirement = federation.getOrganizations().stream()
+                .flatMap(organization -> organization.events.stream())
+                .anyMatch(event -> event.getOrganization().hasRetirementChanged());
         for (TestOrganization organization : federation.getOrganizations()) {
             assertThat(organization.listInvalidMessageReasons()).isEmpty();
             assertThat(organization.listDayTasks()).isEmpty();
             Promises.checkNothingIsHeld(organization);
             for (Event event : organization.events) {
-                if (event.getRound().hasOpened()) {
+                if (event.getRound().hasOpened() && !hasRetirement) {
                     Promises.checkReplay(federation, organization, event.getActorId());
                 }
             }

@@ -7,7 +7,6 @@ import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createResourceTerms;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
-import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.createWithdraw;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.core.machine.Requests.requirePledge;
@@ -32,15 +31,15 @@ import org.junit.jupiter.api.Test;
 final class GroupHoldTest extends DayScenario {
     private static final String BATTERY = "east:battery";
 
-    /** A battery of 10 kW and 30 kWh offers each of four hours. */
-    private void offerHours(PledgeGroup.Builder group, long... targetsKw) {
-        putResource(BATTERY, createResourceTerms(10).addEnergyBudgets(createBudget(createWindow(0, 24), 30)));
+    /** A battery of 1,000 kW and 30 kWh offers each of four intervals. */
+    private void offerIntervals(PledgeGroup.Builder group, long... targetsKw) {
+        putResource(BATTERY, createResourceTerms(1_000).addEnergyBudgets(createBudget(createWindow(0, 24), 30)));
         openRound(ROUND, createDayTerms(targetsKw));
-        for (int hour = 1; hour <= 4; hour++) {
+        for (int slot = 1; slot <= 4; slot++) {
             submitAccepted(
                     ROUND,
-                    "hour-" + hour,
-                    createBid(BATTERY, 10, hour, hour + 1, 5).setGroup(group));
+                    "slot-" + slot,
+                    createBid(BATTERY, 1_000, slot, slot + 1, 5).setGroup(group));
         }
     }
 
@@ -56,77 +55,77 @@ final class GroupHoldTest extends DayScenario {
 
     @Test
     void holdsTheWorstCaseAndReleasesWhatIsNotCalled() {
-        offerHours(createGroup(2, 0), 0, 10, 0, 0);
-        submitAccepted(ROUND, "block", createBid(BATTERY, 5, 1, 3, 5).setGroup(createGroup(2, 0)));
+        offerIntervals(createGroup(2, 0), 0, 1_000, 0, 0);
+        submitAccepted(ROUND, "block", createBid(BATTERY, 500, 1, 3, 5).setGroup(createGroup(2, 0)));
         assertThat(getRemainingKwh()).isEqualTo(10);
         assertThat(getResource(BATTERY).getEscrowList())
                 .extracting(EscrowInterval::getFirmKw)
-                .containsOnly(10L);
-        openRound("west:later", createRoundTerms(20).setWindow(createWindow(6, 8)));
-        assertThat(getRefusal(submitPledge("west:later", "much", createFirm(BATTERY, 6)))
+                .containsOnly(1_000L);
+        openRound("west:later", createRoundTerms(2_000).setWindow(createWindow(6, 8)));
+        assertThat(getRefusal(submitPledge("west:later", "much", createFirm(BATTERY, 600)))
                         .getCode())
                 .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
-        submitAccepted("west:later", "little", createFirm(BATTERY, 5));
+        submitAccepted("west:later", "little", createFirm(BATTERY, 500));
 
-        decideDay(0, 10, 0, 0, 0);
+        decideDay(0, 1_000, 0, 0, 0);
 
         assertThat(getRemainingKwh()).isEqualTo(20);
     }
 
     @Test
     void refusesAMemberThatRaisesTheWorstCaseBeyondTheResource() {
-        offerHours(createGroup(3, 0), 10, 0, 0, 0);
+        offerIntervals(createGroup(3, 0), 1_000, 0, 0, 0);
 
         for (PledgeTerms.Builder terms : List.of(
-                createBid(BATTERY, 10, 1, 3, 5).setGroup(createGroup(3, 0)),
-                createBid(BATTERY, 1, 1, 2, 5).setGroup(createGroup(1, 0).setName("other")),
-                createBid(BATTERY, 1, 4, 5, 5))) {
+                createBid(BATTERY, 1_000, 1, 3, 5).setGroup(createGroup(3, 0)),
+                createBid(BATTERY, 100, 1, 2, 5).setGroup(createGroup(1, 0).setName("other")),
+                createBid(BATTERY, 100, 4, 5, 5))) {
             assertThat(getRefusal(submitPledge(ROUND, "p" + terms.hashCode() % 1_000, terms))
                             .getCode())
                     .isEqualTo(ERROR_CODE_INSUFFICIENT_CAPACITY);
         }
         assertThat(getRemainingKwh()).isZero();
-        decideDay(10, 0, 0, 0);
+        decideDay(1_000, 0, 0, 0);
     }
 
     @Test
     void leavesRoomForAnotherRoundsSharedPledge() {
-        putResources(10, BATTERY);
-        openRound("west:other", createRoundTerms(20).setWindow(createWindow(2, 3)));
-        submitAccepted("west:other", "shared", createShared(BATTERY, 4));
-        openRound(ROUND, createDayTerms(0, 6));
+        putResources(1_000, BATTERY);
+        openRound("west:other", createRoundTerms(2_000).setWindow(createWindow(2, 3)));
+        submitAccepted("west:other", "shared", createShared(BATTERY, 400));
+        openRound(ROUND, createDayTerms(0, 600));
 
         assertThat(getRefusal(submitPledge(
-                                ROUND, "large", createBid(BATTERY, 7, 1, 3, 5).setGroup(createGroup(1, 0))))
+                                ROUND, "large", createBid(BATTERY, 700, 1, 3, 5).setGroup(createGroup(1, 0))))
                         .getMessage())
                 .endsWith("the holders include west:other");
-        submitAccepted(ROUND, "small", createBid(BATTERY, 6, 1, 3, 5).setGroup(createGroup(1, 0)));
-        decideDay(6);
+        submitAccepted(ROUND, "small", createBid(BATTERY, 600, 1, 3, 5).setGroup(createGroup(1, 0)));
+        decideDay(600);
     }
 
     @Test
     void shrinksWithWithdrawalsAndCountsAReplacementOnce() {
-        offerHours(createGroup(0, 30), 10, 0, 0, 0);
-        federation.execute("east", AGENT, createWithdraw(ROUND, "hour-3"));
-        federation.execute("east", AGENT, createWithdraw(ROUND, "hour-4"));
+        offerIntervals(createGroup(0, 30), 1_000, 0, 0, 0);
+        federation.execute("east", AGENT, createWithdraw(ROUND, "slot-3"));
+        federation.execute("east", AGENT, createWithdraw(ROUND, "slot-4"));
         federation.runFor(REPLY_MILLIS);
         assertThat(getRemainingKwh()).isEqualTo(10);
 
         submitPledge(
                 ROUND,
                 "smaller",
-                createBid(BATTERY, 4, 2, 3, 5).setGroup(createGroup(0, 30)).setReplaces("east:hour-2"));
+                createBid(BATTERY, 400, 2, 3, 5).setGroup(createGroup(0, 30)).setReplaces("east:slot-2"));
         assertThat(getRemainingKwh()).isEqualTo(10);
         federation.runFor(REPLY_MILLIS);
 
         assertThat(getRemainingKwh()).isEqualTo(16);
-        decideDay(10, 0, 0, 0, 0);
+        decideDay(1_000, 0, 0, 0, 0);
     }
 
     @Test
     void consumesOnlyTheDeclinedMembersThatTheHomeHasCalled() {
-        offerHours(createGroup(2, 0), 10, 0, 0, 0);
-        DayProposal.Builder proposal = createProposal(0, 10, 0, 0, 0);
+        offerIntervals(createGroup(2, 0), 1_000, 0, 0, 0);
+        DayProposal.Builder proposal = createProposal(0, 1_000, 0, 0, 0);
         federation.isolate("east", federation.getTimeMillis() + 50);
         federation.executeCommands(
                 "home",
@@ -137,7 +136,7 @@ final class GroupHoldTest extends DayScenario {
         assertThat(getRefusal(putResource(BATTERY, createResourceTerms(1))).getCode())
                 .isEqualTo(ERROR_CODE_CAPACITY_IN_USE);
 
-        respond(EFFECT_RESPONSE_DECLINED, "east:hour-1", "east:hour-2", "east:hour-3", "east:hour-4");
+        respond(EFFECT_RESPONSE_DECLINED, "east:slot-1", "east:slot-2", "east:slot-3", "east:slot-4");
         assertThat(getRemainingKwh()).isEqualTo(10);
         federation.runUntil(DEADLINE + 3_000);
 
@@ -149,34 +148,34 @@ final class GroupHoldTest extends DayScenario {
 
     @Test
     void refusesInconsistentTermsAndHoldsNothing() {
-        offerHours(createGroup(1, 20), 10, 0, 0, 0);
-        PledgeTerms.Builder valid = createBid(BATTERY, 1, 1, 2, 5).setGroup(createGroup(1, 20));
+        offerIntervals(createGroup(1, 20), 1_000, 0, 0, 0);
+        PledgeTerms.Builder valid = createBid(BATTERY, 100, 1, 2, 5).setGroup(createGroup(1, 20));
 
         assertRefused("a", valid.clone().setGroup(createGroup(2, 20)), "group.max_count=2 must be 1");
         assertRefused("a", valid.clone().setGroup(createGroup(1, 21)), "group.max_kwh=21 must be 20");
-        assertRefused("a", valid.clone().setKw(21), "group.max_kwh=20 is less than");
+        assertRefused("a", valid.clone().setKw(2_100), "group.max_kwh=20 is less than");
         assertRefused("a", valid.clone().setWindow(createWindow(0, 2)), "window.start must be a boundary");
         assertRefused("a", valid.clone().setWindow(createWindow(1, 6)), "window.end must be a boundary");
-        assertRefused("a", valid.clone().setReplaces("east:hour-2"), "replaces=east:hour-2 must be");
-        assertRefused("a", createShared(BATTERY, 1), "escrow must be FIRM");
+        assertRefused("a", valid.clone().setReplaces("east:slot-2"), "replaces=east:slot-2 must be");
+        assertRefused("a", createShared(BATTERY, 100), "escrow must be FIRM");
         assertRefused(
-                "a", valid.clone().setStandby(true).setCondition(requirePledge("east:hour-2")), "standby cannot be");
-        openRound("west:plain", createRoundTerms(20));
+                "a", valid.clone().setStandby(true).setCondition(requirePledge("east:slot-2")), "standby cannot be");
+        openRound("west:plain", createOrdinaryTerms(20));
         assertThat(getRefusal(submitPledge("west:plain", "a", valid)).getMessage())
                 .isEqualTo("window needs a round with intervals");
 
         assertThat(getRemainingKwh()).isEqualTo(20);
-        decideDay(10, 0, 0, 0);
+        decideDay(1_000, 0, 0, 0);
     }
 
     @Test
     void refusesAnOutcomeThatExceedsAGroup() {
         checksHistory = false;
-        offerHours(createGroup(1, 0), 10, 0, 0, 0);
+        offerIntervals(createGroup(1, 0), 1_000, 0, 0, 0);
         federation.corruptBatches(messages ->
-                messages.stream().map(GroupHoldTest::commitSecondHour).toList());
+                messages.stream().map(GroupHoldTest::commitSecondInterval).toList());
 
-        decideDay(10, 0, 0, 0);
+        decideDay(1_000, 0, 0, 0);
 
         assertThat(federation.getOrganization("east").listInvalidMessageReasons())
                 .anyMatch(reason -> reason.contains("members of a group"));
@@ -184,12 +183,12 @@ final class GroupHoldTest extends DayScenario {
         assertThat(getRemainingKwh()).isEqualTo(20);
     }
 
-    private static ByteString commitSecondHour(ByteString bytes) {
+    private static ByteString commitSecondInterval(ByteString bytes) {
         StreamMessage.Builder message = Protobufs.parseTrusted(StreamMessage.parser(), bytes, "message").toBuilder();
         if (message.hasClosureEntry()) {
             message.getClosureEntryBuilder().setDispositions(ByteString.copyFrom(new byte[] {0x11, 0x77}));
         } else if (message.getOutcome().hasDay()) {
-            message.getOutcomeBuilder().getDayBuilder().setCommittedKw(1, 10);
+            message.getOutcomeBuilder().getDayBuilder().setCommittedKw(1, 1_000);
         }
         return message.build().toByteString();
     }

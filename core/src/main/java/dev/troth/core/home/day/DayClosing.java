@@ -136,19 +136,18 @@ public final class DayClosing {
     private RoundEvent.@Nullable Builder decideFinalization(DayReview.Selected selected, HomeContext home) {
         ClosingPledges pledges = round.getPledges();
         BitSet overdue = findOverdue(home);
-        BitSet stale = findStale(selected.owners(), home);
-        if (overdue.intersects(selected.owners()) && home.nowMillis() >= getGraceEndMillis()) {
-            return startAttempt(overdue);
-        }
-        if (!stale.isEmpty() && !Mutation.DAY_IGNORES_FRESHNESS.isActive()) {
-            return null;
-        }
         BitSet declined = PledgeSets.filter(pledges.selectDeclined(), index -> !pledges.isWithdrawn(index));
         if (Mutation.DAY_CALLS_DECLINED_PLEDGE.isActive()) {
             declined.andNot(selected.selected());
         }
         if (declined.intersects(selected.selected())) {
             return startAttempt(PledgeSets.intersect(overdue, PledgeSets.decode(row.getExcludedOwners())));
+        }
+        if (overdue.intersects(selected.owners()) && home.nowMillis() >= getGraceEndMillis()) {
+            return startAttempt(overdue);
+        }
+        if (!findStale(selected.owners(), home).isEmpty() && !Mutation.DAY_IGNORES_FRESHNESS.isActive()) {
+            return null;
         }
         RoundDecided decision = selected.decision();
         return round.newLinkedEvent()
@@ -181,11 +180,16 @@ public final class DayClosing {
         return RoundEvent.newBuilder().setDayAttemptStarted(event);
     }
 
+    /** Omits an owner that is retired, or has declined every pledge, because its answer would add no candidate. */
     private BitSet findOverdue(HomeContext home) {
-        return PledgeSets.filter(
-                round.getPledges().getOwners(),
+        ClosingPledges pledges = round.getPledges();
+        BitSet overdue = PledgeSets.filter(
+                pledges.getOwners(),
                 owner -> round.getTerms().getConfirmFirmPledges()
                         && home.freshness().isOverdue(round.getOrganizationId(owner)));
+        return overdue.isEmpty()
+                ? overdue
+                : pledges.findOwners(PledgeSets.filter(pledges.selectByOwner(overdue::get), pledges::isActive));
     }
 
     private BitSet findStale(BitSet owners, HomeContext home) {

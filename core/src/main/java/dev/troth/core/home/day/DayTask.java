@@ -32,7 +32,7 @@ public record DayTask(
                 .build();
     }
 
-    /** @param followsProposal whether the command directly follows that of {@link #createProposal} */
+    /** Set {@code followsProposal} if the command directly follows that of {@link #createProposal}. */
     public Command createSearchEnd(boolean followsProposal) {
         return Command.newBuilder()
                 .setEndDaySearch(EndDaySearch.newBuilder()
