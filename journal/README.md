@@ -20,6 +20,7 @@ Read these first, in this order:
 - [checkpoint-tail](checkpoint-tail.md): checkpoints caused a periodic p99 latency, so each is delayed by a random jitter.
 - [closing-evaluation](closing-evaluation.md): messages only record, and a timer evaluates the round, so it is not solved again after each vote.
 - [closure-format](closure-format.md): rules version 6 sends each owner one entry for a round, and the audience one summary. Has the profile and the design of cohorts.
+- [cohorts](cohorts.md): an owner issues the effects of a burst first, and ends the holds and reads other rounds' summaries later. That gained less than planned.
 - [common-deadline-at-the-home](common-deadline-at-the-home.md): the home prepares its decisions before a common deadline, and one probe of each peer serves all rounds.
 - [common-deadline-collapse](common-deadline-collapse.md): a slow home collapses under 12,500 rounds. A virtual-time benchmark reproduces it, and a larger work limit is among the changes.
 - [contended-rounds](contended-rounds.md): chains of contended rounds resolved serially. Covers precommit, yielding, and the priority inversions that remain.

@@ -111,6 +111,8 @@ verified each outcome's receipt with `tools/promise-check/receipts.py`, and sear
 
 ## Next: cohorts
 
+This was the plan. [cohorts](cohorts.md) has what was built at the owner.
+
 Removing the resource's work alone would save about a third. Each row of the table must shrink, so build in this order, and measure each with the recordings above.
 
 1. **Summaries without objects.** `ClosureReader` scans the packed batch as `PlainPledgeScanner` does, and yields columns: the participation's id, status, kW, time and entry offset.

@@ -106,6 +106,8 @@ No replica ran out of memory, but with 330 MiB live each had 11 to 13 full colle
 
 ## Postponed holds are unfinished
 
+Rules version 6 has [another design](cohorts.md).
+
 The count of named rounds must be equal on every replica, so this layout removed the [deferred conversion](applying-outcomes.md), whose timing depended on reads. That had saved up to a
 sixth of the fold's time at a common deadline, together with fewer passes. The net effect was not measured.
 

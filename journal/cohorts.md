@@ -1,0 +1,56 @@
+# Cohorts at the owner
+
+At a common deadline of 50,000 rounds, the busiest organization spent 54% of its time before the effects as an owner, and a typical one was dominated by summaries of rounds in which it had no pledge.
+Rules version 6 now does for an outcome only what its effects need, and the rest after the deadline's last outcome. [protocol.md](../docs/protocol.md#closures) has the rules.
+
+**The owner's work before the effects fell by a factor of 2 to 3, and by about 9 for one large round. The plan in [closure-format](closure-format.md#next-cohorts) expected 5 to 20.** Most of the work moved, and was not removed.
+
+## Design
+
+| Part | Decision | Reason |
+| --- | --- | --- |
+| Outcome | One `outcome_applied` for each round has the entry's dispositions in `deferred_holds`, and issues the effects | One event for a whole closure would save about 40 bytes a round. A bundle would disclose other rounds, and a round's state would not be a fold of its own events |
+| Holds | Each resource later logs the same `grant_ended`, `resolved` and `effect_issued` as before, with `outcome_time_millis` | Replay, pruning and the history index keep one code path. `OutcomeExpander` gives the checker and `cross-check` the pledges' events at the outcome's height |
+| Decisions | A decision first ends the deferred holds in the windows that it can read | A hold only overcounts, so nothing else needs it. Ending all of a resource's holds would undo the gain for any resource with steady traffic |
+| Views | A resource's view subtracts the pending releases | A read logs nothing |
+| Summaries | Over 32 consecutive ones without an entry stay unparsed in their batch. A checkpoint applies them all | They need no stored state. The event's `received_height` locates the receipt, so released SDKs verify it |
+| Entries | `PlainOutcomes` writes the events' bytes without message objects, with the general path's checks | `TestOrganization` disables it in the restarted machine, so every scenario compares the two paths |
+| Monitoring | One timer and row for each home and window | Rounds that were decided together are probed together |
+
+An outcome in a steady load ends its holds at once: a block's allowance grows with its inputs. Deferring there would only add a second visit to a cold resource.
+
+Rejected:
+
+- **Applying holds lazily without an event.** Charged memory, pruning and the state digest would depend on the time of reads. [device-fleets](device-fleets.md#postponed-holds-are-unfinished) removed such a conversion.
+- **Columns of effects, precomputed before the deadline.** The home's work and the signatures already exceed what they would save.
+
+## Measurements
+
+`tools/executor-benchmark -Dorganizations=60 -Dgrid=true -Drate=556 -Dblock-millis=20 -Drules-version=6 -Daligned-rounds=12500 -Dgate=plain -Drecording=FILE`, with `-Drecorded-index` for the organization.
+Figures are for the first 300 ms after the deadline, on one thread, and include the home's work. `-Dignore-headers=true` replays one recording on builds that log different events.
+The machine had a load average of 10 to 175 on 32 cores, so CPU times of equal runs differ by up to a factor of 2. Allocation and counts are exact.
+
+| Organization | Build | CPU ms | MB allocated | Events |
+| --- | --- | --- | --- | --- |
+| Busiest | Before | 316 | 143 | 116,223 |
+| | Deferred holds | 245 | 111 | 28,986 |
+| Thirtieth | Before | 79 | 46 | 25,546 |
+| | All | 44 | 14 | 7,487 |
+
+- In a profile of the busiest, the owner's share fell from about 250 to 134 ms with deferred holds. The fold of the following seconds rose from 21.5 to 35.5 µs a round.
+- Of the thirtieth's 44 ms, signatures and hashes take about 13, and its work as a home another 13.
+- One round of a million pledges (`-Dorganizations=2 -Daligned-rounds=1 -Dgate=fleet -Dround-size=1000000 -Drecorded-index=1`) takes the owner 405 ms and 273 MB, in one cold run. Version 5 took about 3.5 s on a real replica. Each hold's end then takes about 1.5 µs.
+- The steady load logs the same events and bytes. Its total was 121 to 124 µs a pledge before and 123 to 129 after, in three alternating runs whose builds also differ by other features.
+
+## Wrong assumptions
+
+- **Deferring the holds would gain a factor of 5.** It gained 2. The rest is spread over many cache misses: the round, its page, each pledge's resource number, the monitor and `Applied`.
+- **Work that waits 0.5 to 1.5 s is out of the way.** On 210 real replicas, the slowest home closed for 7 s, and 15% of its fold ended holds meanwhile. Other organizations' postponed work took its cores too.
+  Both kinds now wait while a common deadline lacks 256 outcomes, for at most 6 s. The counts derive from the state, so the leader logs no budget. The cost is that one stopped home delays every bystander's view by those 6 s.
+- **The API's thread was idle.** It parsed every participation event for the round feed. The fold now hands it `RoundChanges`.
+- **The simulation would cover this.** Its bursts rarely exceed the allowance. `TestFederation.BURST_LIMITS` defers every hold in the random tests of `core`, and `DeferredHoldRecoveryTest` restarts replicas and transfers state in between.
+
+## Next
+
+- A resource's history, and the check of a proposed change to its terms, are refused as `OVERLOADED` while it has a deferred hold.
+- `Applied` of a round with standby is not postponed, and is the largest part of a market's outcome.
